@@ -45,23 +45,23 @@ class SmallHeapTest {
             delimiter = '|',
             value = {
                 "SELECT meter, region, MEDIAN(load) a, MEDIAN(load + 1) b, MEDIAN(load + 2) c, MEDIAN(load + 3) d"
-                        + " FROM %s GROUP BY window_end, meter, region | 12000",
-                "SELECT region, MEDIAN(load) AS m FROM %s GROUP BY window_end, region | 20"
+                        + " FROM %s GROUP BY window_end, meter, region | 12000 | 12",
+                "SELECT region, MEDIAN(load) AS m FROM %s GROUP BY window_end, region | 20 | 36"
             })
-    void aTaskThatOutgrowsTheHeapWaitsForALargerOneWhileOthersCarryOn(String sql, int rows) {
+    void aTaskThatOutgrowsTheHeapWaitsForALargerOneWhileOthersCarryOn(String sql, int rows, int seconds) {
         createMeters("");
         addTask("medians", sql);
-        for (int second = 0; second < 12; second++) {
+        for (int second = 0; second < seconds; second++) {
             advanceTo(second);
             assertThat(send(second, 12_000, row -> row)).isEqualTo(12_000);
         }
-        advanceTo(20);
+        advanceTo(seconds + 8);
         live.run(20);
         assertOnlyItWaits("medians");
 
         restartAllWithHeap(1L << 30);
-        assertThat(results("medians", 1, 12))
-                .hasSize(12)
+        assertThat(results("medians", 1, seconds))
+                .hasSize(seconds)
                 .allMatch(result -> result.get("rows").size() == rows);
     }
 
@@ -124,37 +124,37 @@ class SmallHeapTest {
         String sql = "SELECT region, MEDIAN(load) AS m FROM %s GROUP BY window_end, region";
         addTask("cheap", sql);
         addTask("dear", sql, 1);
-        for (int second = 0; second < 10; second++) {
+        for (int second = 0; second < 36; second++) {
             advanceTo(second);
             assertThat(send(second, 6_000, row -> row)).isEqualTo(6_000);
         }
-        advanceTo(20);
+        advanceTo(44);
         live.run(10);
         assertOnlyItWaits("cheap");
-        assertThat(results("dear", 1, 19)).hasSize(19);
+        assertThat(results("dear", 1, 43)).hasSize(43);
 
         live.simulation.await(gateway().deleteTask("dear"));
         live.run(10);
         assertThat(live.status().reasons()).isEmpty();
-        assertThat(results("cheap", 1, 19)).hasSize(19);
+        assertThat(results("cheap", 1, 43)).hasSize(43);
     }
 
     @Test
     void aStoppedTaskStartsAgainWhenNodesAreAdded() {
         createMeters("");
         addTask("medians", "SELECT region, MEDIAN(load) AS m FROM %s GROUP BY window_end, region");
-        for (int second = 0; second < 12; second++) {
+        for (int second = 0; second < 36; second++) {
             advanceTo(second);
             assertThat(send(second, 12_000, row -> row)).isEqualTo(12_000);
         }
-        advanceTo(20);
+        advanceTo(44);
         live.run(20);
         assertOnlyItWaits("medians");
 
         IntStream.range(0, 6).forEach(_ -> live.cluster.addNode());
         live.runUntil(
                 "the task goes on", 240, () -> live.status().tasks().stream().allMatch(task -> task.lagSeconds() <= 1));
-        assertThat(results("medians", 1, 12)).hasSize(12);
+        assertThat(results("medians", 1, 36)).hasSize(36);
     }
 
     @Test

@@ -154,7 +154,7 @@ final class Reader {
 
     private byte[] lineOf(ResultLines result, Selection rows) {
         if (!buildsOnLastSent()) {
-            return wantsChanges() ? result.firstLine(rows) : result.line(rows, query.rows());
+            return result.line(rows, wantsChanges() ? ResultQuery.Rows.ALL : query.rows());
         }
         return sum == null ? result.line(rows, ResultQuery.Rows.CHANGES) : result.line(rows, sum);
     }

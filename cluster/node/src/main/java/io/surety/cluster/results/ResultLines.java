@@ -82,12 +82,6 @@ final class ResultLines {
                 }));
     }
 
-    /** With every row of a selection, for one who wants only changes after it. */
-    byte[] firstLine(Selection selection) {
-        return written.computeIfAbsent(
-                new Form(selection, ResultQuery.Rows.ALL), _ -> write(out -> selection.writeAllOnce(out.putByte(','))));
-    }
-
     /** With the changes that one subscriber has yet to be sent. */
     byte[] line(Selection selection, NetChanges sum) {
         return write(out -> selection.writeChanges(sum, withheld, out.putByte(',')));

@@ -14,18 +14,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Vector {
     // In rising order: an operator's result takes the highest state among its operands.
-    static final byte VALUE = 0;
+    public static final byte VALUE = 0;
     static final byte NULL = 1;
     static final byte OVERFLOW = 2;
     static final byte DIVISION_BY_ZERO = 3;
 
     private final int size;
     private final long[] numbers;
-    private final String @Nullable [] texts;
+    private String @Nullable [] texts;
     private byte @Nullable [] states;
     private @Nullable BigInteger @Nullable [] wideSums;
 
-    private Vector(int size, long[] numbers, String @Nullable [] texts) {
+    Vector(int size, long[] numbers, String @Nullable [] texts) {
         this.size = size;
         this.numbers = numbers;
         this.texts = texts;
@@ -113,7 +113,49 @@ public final class Vector {
         return texts != null;
     }
 
-    byte state(int row) {
+    /** True only if every row has a number, and nothing else. */
+    public boolean isPlain() {
+        return states == null && texts == null;
+    }
+
+    public boolean hasFailure() {
+        int all = 0;
+        for (int row = 0; states != null && row < size; row++) {
+            all |= states[row];
+        }
+        return all > NULL;
+    }
+
+    /** Sets the three parts that make up a cell of any type. Equal cells have equal parts. */
+    @SuppressWarnings("NullAway") // A text is meaningful only at a row that has a value.
+    public void set(int row, byte state, long number, @Nullable String text) {
+        numbers[row] = number;
+        setState(row, state);
+        if (texts != null || (text != null && state == VALUE)) {
+            texts = texts == null ? new String[size] : texts;
+            texts[row] = state == VALUE ? text : null;
+        }
+        if (wideSums != null || (text != null && state != VALUE)) {
+            wideSums = wideSums == null ? new BigInteger[size] : wideSums;
+            wideSums[row] = text == null || state == VALUE ? null : new BigInteger(text);
+        }
+    }
+
+    /** A cell's number, or 0 if it has none. */
+    public long numberAt(int row) {
+        return texts == null && hasValue(row) ? numbers[row] : 0;
+    }
+
+    /** A cell's text, or the digits of its {@link #wideSum}. */
+    public @Nullable String textAt(int row) {
+        if (hasValue(row)) {
+            return texts == null ? null : texts[row];
+        }
+        return Objects.toString(wideSum(row), null);
+    }
+
+    /** {@link #VALUE}, or a code for a null or a failure. */
+    public byte state(int row) {
         return states == null ? VALUE : states[row];
     }
 
@@ -128,9 +170,13 @@ public final class Vector {
         if (texts != null) {
             texts[row] = from.texts()[row];
         }
-        setState(row, from.state(row));
-        if (from.wideSum(row) != null) {
-            setFailed(row, Failure.OVERFLOW, from.wideSum(row));
+        copyState(row, from, row);
+    }
+
+    void copyState(int row, Vector from, int fromRow) {
+        setState(row, from.state(fromRow));
+        if (from.wideSums != null && from.wideSum(fromRow) != null) {
+            setFailed(row, Failure.OVERFLOW, from.wideSum(fromRow));
         }
     }
 

@@ -157,7 +157,7 @@ final class BlockWindow {
         return grouping.heapBytes()
                 + followers.heapBytes()
                 + allFailures().mapToLong(GroupFailures::heapBytes).sum()
-                + (long) groupCapacity * GroupSet.BYTES_PER_GROUP
+                + touched.heapBytes()
                 + accumulators.stream()
                         .mapToLong(each -> each.heapBytes(groupCapacity))
                         .sum();
@@ -420,7 +420,7 @@ final class BlockWindow {
         int[] groups = grouping.groupsOf(tile, valueGroups, delta);
         makeRoom(grouping.groupLimit());
         readingsOfSlide += tile.size();
-        if (touched.size() < groupCapacity) {
+        if (!touched.hasEverything()) {
             touched.addAll(Measuring.orKeys(groups, tile), tile.size());
         }
         for (Map.Entry<Measure, Takers> entry : takersByMeasure.entrySet()) {
@@ -477,8 +477,7 @@ final class BlockWindow {
     }
 
     private long bytesPerGroup() {
-        return GroupSet.BYTES_PER_GROUP
-                + accumulators.stream().mapToLong(Accumulator::bytesPerGroup).sum();
+        return accumulators.stream().mapToLong(Accumulator::bytesPerGroup).sum();
     }
 
     private void countFailures(Vector values, int[] groups, int delta, GroupFailures counts) {

@@ -4,7 +4,6 @@ import io.surety.operators.expression.Evaluator;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.expression.Vector;
 import io.surety.operators.keyed.AggregateColumns.Column;
-import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.Stage;
@@ -51,17 +50,16 @@ final class EarlyFilter {
         return !bound.equals(before);
     }
 
-    /** For some of a set's groups. It means nothing for one that has no row, or an aggregate that failed. */
-    Vector evaluate(GroupSet groups, int from, int count) {
-        return new Evaluator(
-                        count, input -> read(aggregates.columns().get(input.index() - keyCount), groups, from, count))
+    /** For the first {@code count} of some groups. It means nothing for one that has no row, or an aggregate that failed. */
+    Vector evaluate(int[] groups, int count) {
+        return new Evaluator(count, input -> read(aggregates.columns().get(input.index() - keyCount), groups, count))
                 .evaluate(bound);
     }
 
-    private Vector read(Column column, GroupSet groups, int from, int count) {
+    private Vector read(Column column, int[] groups, int count) {
         Vector values = Vector.of(new long[count], count);
         for (int i = 0; i < count; i++) {
-            int group = groups.get(from + i);
+            int group = groups[i];
             if (!aggregates.hasRow(group) || column.isNull().test(group)) {
                 values.setNull(i);
             } else {

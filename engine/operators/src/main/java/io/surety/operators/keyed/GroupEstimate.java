@@ -3,6 +3,7 @@ package io.surety.operators.keyed;
 import io.surety.operators.keyed.aggregate.OrderedCounts;
 import io.surety.operators.keyed.threshold.Motion;
 import io.surety.operators.rows.ProjectionCheck;
+import io.surety.operators.stage.KeyNumbers;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.plan.Expression;
@@ -11,6 +12,7 @@ import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
 import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
+import io.surety.storage.HeapSize;
 import java.util.List;
 import java.util.Objects;
 
@@ -46,6 +48,10 @@ public record GroupEstimate(
 
     private static final int RUNG_BYTES = 160;
     private static final int INDEX_BYTES = 32;
+
+    /** A table packs each column as narrowly as it can. Keys tend to be wide, and counts and loads narrow. */
+    private static final int PACKED_BYTES = 5;
+
     private static final int TREE_ENTRY_BYTES = 48;
 
     public static GroupEstimate of(QueryPlan plan, int windowIndex, StreamSchema schema) {
@@ -61,12 +67,20 @@ public record GroupEstimate(
         boolean numbered =
                 !window.valueGroups().isEmpty() || keys < schema.keyColumns().size();
         long quantiles = measures(window, WindowAggregate.Kind.QUANTILE);
-        long bytes = (long) Long.BYTES * window.aggregates().size()
-                + (numbered ? slotBytes(keys, text) + 2 * INDEX_BYTES : 0)
+        long bytes = Long.BYTES
+                        * window.aggregates().stream()
+                                .filter(each -> each.kind() != WindowAggregate.Kind.QUANTILE_EXCEEDS)
+                                .count()
+                + (numbered ? keyBytes(keys, text) + INDEX_BYTES : 0)
                 + quantiles * OrderedCounts.bytesPerGroup(window.windowSeconds(), 0);
         for (WindowAggregate aggregate : window.aggregates()) {
-            bytes += bytesOf(
-                    aggregate.kind(), window.windowSeconds(), plan.schedule().longestStepSeconds());
+            // The parts of one state share it.
+            bytes += aggregate.part() > 1
+                    ? 0
+                    : bytesOf(
+                            aggregate.kind(),
+                            window.windowSeconds(),
+                            plan.schedule().longestStepSeconds());
             WindowAggregate.Bound bound = aggregate.bound();
             bytes += bound != null && Motion.of(bound.value(), plan, window.windowSeconds()) == Motion.LEAPS
                     ? RUNG_BYTES
@@ -110,15 +124,15 @@ public record GroupEstimate(
 
     private static long bytesOf(WindowAggregate.Kind kind, long windowSeconds, long slideSeconds) {
         return switch (kind) {
-            case COUNT -> 16;
+            case COUNT -> 12;
             case ARG_MAX -> 32;
             case INCREASE, INTEGRAL -> 72;
-            case SUM, AVG -> 32;
+            case SUM, AVG -> 26;
             case COUNT_DISTINCT -> 128;
             case QUANTILE ->
                 OrderedCounts.bytesPerGroup(windowSeconds, 1) - OrderedCounts.bytesPerGroup(windowSeconds, 0);
             case QUANTILE_EXCEEDS -> 8;
-            case MIN, MAX, ARG_MIN -> 64 + (long) (40 * Math.sqrt((double) windowSeconds / slideSeconds));
+            case MIN, MAX, ARG_MIN -> 48 + (long) (40 * Math.sqrt((double) windowSeconds / slideSeconds));
         };
     }
 
@@ -143,7 +157,7 @@ public record GroupEstimate(
                 }
             }
         }
-        return bytes + slotBytes(width, text) + INDEX_BYTES + objectBytes(width, text);
+        return bytes + (long) width * (text ? PACKED_BYTES + HeapSize.REFERENCE : PACKED_BYTES);
     }
 
     /** What an outer group's aggregate keeps of each of its members. */
@@ -158,8 +172,8 @@ public record GroupEstimate(
     private static long outerBytesOf(List<Stage> stages, boolean text) {
         for (int index = 0; index < stages.size(); index++) {
             if (stages.get(index) instanceof Stage.Regroup(int keys, var aggregates) && keys > 0) {
-                return slotBytes(keys, text)
-                        + INDEX_BYTES
+                return keyBytes(keys, text)
+                        + Long.BYTES
                         + aggregates.stream()
                                 .mapToLong(each -> bytesOf(each.kind(), 1, 1))
                                 .sum()
@@ -174,11 +188,11 @@ public record GroupEstimate(
                 || (select.filter() != null && select.filter().readsSlide());
     }
 
-    private static long slotBytes(int width, boolean text) {
-        return (2L + width) * (text ? 12 : 8);
+    private static long keyBytes(int width, boolean text) {
+        return KeyNumbers.INDEX_BYTES_PER_KEY + width * (text ? 12L : 8L);
     }
 
     private static long objectBytes(int width, boolean text) {
-        return 48 + slotBytes(width, text);
+        return 48 + (2L + width) * (text ? 12 : 8);
     }
 }

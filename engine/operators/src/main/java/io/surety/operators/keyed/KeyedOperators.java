@@ -150,7 +150,7 @@ public final class KeyedOperators {
         if (!slideTo(windowEnd, slice)) {
             return true;
         }
-        boolean more = !rows.sortKeys(slice);
+        boolean more = false;
         for (WindowRows window : windows) {
             more |= window.prepareThresholds(slice);
         }
@@ -335,6 +335,9 @@ public final class KeyedOperators {
                 return;
             }
         }
+        if (!rows.flush(scalars, slice)) {
+            return;
+        }
         IntFunction<@Nullable String> windowFailure = window -> failure == null ? failureOf(window) : failure;
         if (result.windowEnd <= position) {
             rows.skip(windowFailure);
@@ -350,9 +353,6 @@ public final class KeyedOperators {
     private boolean addItem(long slide, IntFunction<@Nullable String> failures, Slice slice, List<Span.Item> items) {
         boolean base = baseOf(plan, firstResult, slide) == slide;
         if (changesAtBase.through() != slide) {
-            if (!rows.sortKeys(slice)) {
-                return false;
-            }
             byte[] changes = rows.take(failures);
             List<Span.Item> taken = changes == null ? List.of() : List.of(new Span.Item(slide, changes));
             slice.spend(WORK_PER_RESULT + (changes == null ? 0 : 16L * changes.length));

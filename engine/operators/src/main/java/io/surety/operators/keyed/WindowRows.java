@@ -12,14 +12,18 @@ import io.surety.operators.keyed.group.Grouping;
 import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.GroupFailures;
-import io.surety.operators.stage.Row;
+import io.surety.operators.stage.Rows;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.storage.HeapSize;
 import io.surety.storage.block.BlockSource;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -28,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One window aggregation's rows, brought from one result to the next. */
 final class WindowRows {
-    private static final int WORK_PER_LOOK = 8;
-    private static final int WORK_PER_CHANGE = 100;
-    private static final int GROUPS_AT_ONCE = 256;
+    private static final int WORK_PER_LOOK = 4;
+    private static final int WORK_PER_CHANGE = 10;
+    private static final int GROUPS_AT_ONCE = 1_024;
     private static final int NOT_PUBLISHING = -1;
 
     private final Grouping grouping;
@@ -39,11 +43,6 @@ final class WindowRows {
     private final GroupSet touched = new GroupSet();
     private final GroupSet changed = new GroupSet();
     private final IntSet overflowing = new IntOpenHashSet();
-    private final boolean[] nulls;
-    private final long[] values;
-    /** Of the value groups, and then of the aggregates. */
-    private final @Nullable Failed[] failures;
-
     private final LastRows rows;
     private final @Nullable EarlyFilter filter;
     private boolean failsAtOnce;
@@ -51,7 +50,6 @@ final class WindowRows {
     /** From then until its result is aggregated the window must stay as it is, though in a hold more of it may close. */
     private boolean hasSlid;
 
-    private int rowCount;
     private int nextChanged = NOT_PUBLISHING;
 
     WindowRows(
@@ -70,14 +68,11 @@ final class WindowRows {
         aggregates = new AggregateColumns(plan, query, window, touched, indexes);
         rows = new LastRows(plan, grouping);
         filter = EarlyFilter.of(keyed, index, aggregates);
-        nulls = new boolean[plan.aggregates().size()];
-        values = new long[nulls.length];
-        failures = new Failed[plan.valueGroups().size() + nulls.length];
     }
 
     /** Whether there are no readings, and no rows either. */
     boolean isIdle() {
-        return window.isEmpty() && rowCount == 0;
+        return window.isEmpty() && rows.isEmpty();
     }
 
     BlockWindow window() {
@@ -86,7 +81,7 @@ final class WindowRows {
 
     long heapBytes() {
         return window.heapBytes()
-                + (long) window.groupCapacity() * GroupSet.BYTES_PER_GROUP
+                + changed.heapBytes()
                 + rows.heapBytes()
                 + HeapSize.ofHashTable(overflowing.size(), Integer.BYTES);
     }
@@ -108,7 +103,6 @@ final class WindowRows {
     void keepFailuresInRows() {
         failsAtOnce = false;
         rows.clear();
-        rowCount = 0;
         overflowing.clear();
         changed.addEverything();
     }
@@ -133,21 +127,15 @@ final class WindowRows {
             if (!aggregate(scalars, slice)) {
                 return false;
             }
-            nextChanged = 0;
+            nextChanged = changed.next(0);
         }
-        Changes changes = new Changes();
-        while (nextChanged < changed.size() && !slice.isOver()) {
-            int count = Math.min(GROUPS_AT_ONCE, changed.size() - nextChanged);
-            Vector passes = filter == null ? null : filter.evaluate(changed, nextChanged, count);
-            for (int i = 0; i < count && !slice.isOver(); i++) {
-                boolean dropped = passes != null && !passes.isTrue(i) && passes.failure(i) == null;
-                int size = changes.size();
-                refresh(changed.get(nextChanged++), dropped, changes);
-                slice.spend(WORK_PER_LOOK + (long) WORK_PER_CHANGE * (changes.size() - size));
-            }
-        }
-        sink.accept(changes);
-        if (nextChanged < changed.size()) {
+        do {
+            int[] groups = takeChanged(Math.clamp(slice.left() / (WORK_PER_LOOK + WORK_PER_CHANGE), 1, GROUPS_AT_ONCE));
+            Changes changes = groups.length == 0 ? Changes.NONE : rows.replace(nextRowsOf(groups));
+            sink.accept(changes);
+            slice.spend((long) WORK_PER_LOOK * groups.length + (long) WORK_PER_CHANGE * changes.size());
+        } while (nextChanged != GroupSet.END && !slice.isOver());
+        if (nextChanged != GroupSet.END) {
             return false;
         }
         nextChanged = NOT_PUBLISHING;
@@ -181,62 +169,62 @@ final class WindowRows {
         return true;
     }
 
-    private void refresh(int group, boolean dropped, Changes changes) {
-        if (failsAtOnce && aggregates.overflows(group)) {
-            overflowing.add(group);
-        } else if (!overflowing.isEmpty()) {
-            overflowing.remove(group);
+    private int[] takeChanged(int most) {
+        int[] groups = new int[Math.min(most, window.groupCapacity())];
+        int count = 0;
+        for (; count < groups.length && nextChanged != GroupSet.END; nextChanged = changed.next(nextChanged + 1)) {
+            groups[count++] = nextChanged;
         }
-        boolean hasRow = aggregates.hasRow(group);
-        boolean fails = hasRow && !failsAtOnce && findFailures(group);
-        boolean wanted = hasRow && (fails || !dropped);
-        if (wanted) {
-            readAggregates(group);
-        }
-        if (wanted ? fails || !rows.has(group, values, nulls) : rows.has(group)) {
-            Row before = rows.get(group);
-            rows.clear(group);
-            changes.replace(before, wanted ? newRow(group, fails) : null);
-            rowCount += (wanted ? 1 : 0) - (before == null ? 0 : 1);
-        }
+        return IntArrays.trim(groups, count);
     }
 
-    private void readAggregates(int group) {
+    private LastRows.Next nextRowsOf(int[] groups) {
+        Vector passes = filter == null ? null : filter.evaluate(groups, groups.length);
+        boolean[] wanted = new boolean[groups.length];
+        Int2ObjectMap<List<@Nullable Failed>> failures = new Int2ObjectOpenHashMap<>(0);
+        for (int i = 0; i < groups.length; i++) {
+            int group = groups[i];
+            if (failsAtOnce && aggregates.overflows(group)) {
+                overflowing.add(group);
+            } else if (!overflowing.isEmpty()) {
+                overflowing.remove(group);
+            }
+            boolean hasRow = aggregates.hasRow(group);
+            boolean dropped = passes != null && !passes.isTrue(i) && passes.failure(i) == null;
+            boolean fails = hasRow
+                    && !failsAtOnce
+                    && (someReadingOrBoundFails || aggregates.overflows(group))
+                    && findFailures(group, failures);
+            wanted[i] = hasRow && (fails || !dropped);
+        }
         List<Column> columns = aggregates.columns();
-        for (int i = 0; i < columns.size(); i++) {
-            nulls[i] = columns.get(i).isNull().test(group);
-            values[i] = nulls[i] ? 0 : columns.get(i).value().applyAsLong(group);
-        }
+        Rows values = Rows.byColumn(groups.length, columns.size(), index -> read(columns.get(index), groups, wanted));
+        return new LastRows.Next(groups, wanted, values, failures);
     }
 
-    private Row newRow(int group, boolean fails) {
-        Row row = rows.set(group, values, nulls);
-        for (int i = 0; fails && i < failures.length; i++) {
-            Failed failure = failures[i];
-            if (failure != null) {
-                rows.setFailed(
-                        group, row.setFailed(row.width() - failures.length + i, failure.failure(), failure.sum()));
+    private static Vector read(Column column, int[] groups, boolean[] wanted) {
+        Vector values = Vector.of(new long[groups.length], groups.length);
+        for (int i = 0; i < groups.length; i++) {
+            if (wanted[i] && column.isNull().test(groups[i])) {
+                values.setNull(i);
+            } else if (wanted[i]) {
+                values.numbers()[i] = column.value().applyAsLong(groups[i]);
             }
         }
-        return row;
+        return values;
     }
 
-    /** Fills {@link #failures} for a group, and says whether it has any. */
-    private boolean findFailures(int group) {
-        if (!someReadingOrBoundFails && !aggregates.overflows(group)) {
-            return false;
+    /** Notes those of a group's value groups, and then of its aggregates, and says whether it has any. */
+    private boolean findFailures(int group, Int2ObjectMap<List<@Nullable Failed>> byGroup) {
+        List<@Nullable Failed> failures = new ArrayList<>();
+        for (GroupFailures ofValues : window.failuresOfValueGroups()) {
+            Failure ofValue = ofValues.of(group);
+            failures.add(ofValue == null ? null : new Failed(ofValue, null));
         }
-        List<GroupFailures> ofValues = window.failuresOfValueGroups();
-        boolean any = false;
-        for (int i = 0; i < failures.length; i++) {
-            if (i < ofValues.size()) {
-                Failure ofValue = ofValues.get(i).of(group);
-                failures[i] = ofValue == null ? null : new Failed(ofValue, null);
-            } else {
-                failures[i] =
-                        aggregates.columns().get(i - ofValues.size()).failure().apply(group);
-            }
-            any |= failures[i] != null;
+        aggregates.columns().forEach(column -> failures.add(column.failure().apply(group)));
+        boolean any = failures.stream().anyMatch(Objects::nonNull);
+        if (any) {
+            byGroup.put(group, failures);
         }
         return any;
     }

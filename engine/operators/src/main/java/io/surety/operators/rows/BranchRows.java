@@ -7,33 +7,35 @@ import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Pipeline;
 import io.surety.operators.stage.Row;
+import io.surety.operators.stage.Rows;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Gather;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one branch of a gather. Its stages follow the feed even while the guard hides their rows. */
 final class BranchRows {
-    /** The stages take so many rows at a time, so that what they make of them stays small, and is measured in between. */
-    private static final int ROWS_AT_A_TIME = 2_048;
-
     private final Gather.Branch branch;
+    private final int keyCount;
     private final Pipeline pipeline;
     private final RowTable table;
     private final Growth growth;
+    private final boolean makesObjects;
 
     private boolean started;
     private boolean open;
     private boolean openWhenTaken;
-    private int takenSize;
+    private long takenBytes;
     private @Nullable Failure failure;
 
     BranchRows(Gather.Branch branch, int keyCount, Pipeline.FailedColumns failed, Growth growth) {
         this.growth = growth;
         this.branch = branch;
+        this.keyCount = keyCount;
         this.pipeline = new Pipeline(branch.stages(), failed);
+        this.makesObjects = pipeline.keepsRows();
         this.table = new RowTable(keyCount);
     }
 
@@ -42,18 +44,17 @@ final class BranchRows {
     }
 
     /** Takes the changes of every feed, and the slide's scalars. */
-    void advance(List<Changes> feeds, Scalars scalars) {
-        Changes input = feed() == Gather.NO_FEED ? new Changes() : feeds.get(feed());
-        if (feed() == Gather.NO_FEED && !started) {
-            input.add(new Row(0), 1);
-        }
+    void advance(List<List<Changes>> feeds, Scalars scalars) {
+        List<Changes> input = feed() != Gather.NO_FEED
+                ? feeds.get(feed())
+                : started ? List.of() : List.of(Changes.of(Rows.blank(1, 0), 1));
         started = true;
         var _ = pipeline.rebind(scalars, new Slice(Long.MAX_VALUE), this::enter);
-        for (int from = 0; from < input.size(); from += ROWS_AT_A_TIME) {
-            Changes part = input.part(from, Math.min(input.size(), from + ROWS_AT_A_TIME));
-            growth.expect(2 * part.heapBytes());
+        for (Changes part : input) {
+            growth.expect(2 * (makesObjects ? part.size() * part.rowBytes() : part.heapBytes()));
             enter(pipeline.apply(part, scalars));
         }
+        var _ = pipeline.flush(scalars, new Slice(Long.MAX_VALUE), this::enter);
         Vector guard = scalars.evaluate(Objects.requireNonNullElse(branch.guard(), Expression.Literal.TRUE));
         open = guard.isTrue(0);
         failure = open ? pipeline.failure() : guard.failure(0);
@@ -62,6 +63,12 @@ final class BranchRows {
     private void enter(Changes changes) {
         growth.expect(2 * changes.heapBytes());
         table.apply(changes);
+        if (table.isCluttered()) {
+            try (var _ = growth.step()) {
+                growth.borrow(table.takeBytes());
+                table.compact();
+            }
+        }
     }
 
     boolean isOpen() {
@@ -75,38 +82,62 @@ final class BranchRows {
 
     /** As of the last {@link #takeChanges}. */
     int takenSize() {
-        return takenSize;
+        return openWhenTaken ? table.taken().size() : 0;
     }
 
-    List<Row> rows() {
-        return open ? new ArrayList<>(table.rows()) : List.of();
+    Rows rows() {
+        if (!open) {
+            return Rows.NONE;
+        }
+        try (var _ = growth.step()) {
+            growth.borrow(table.takeBytes() + 3 * table.taken().unpackedBytes());
+            return table.rows();
+        }
     }
 
-    /** The visible rows that start with some columns, as of the last {@link #takeChanges}. */
-    List<Row> takenRows(Row prefix) {
-        return openWhenTaken ? table.takenRows(prefix, growth) : List.of();
+    /** The visible rows that start with some columns, as of the last {@link #takeChanges}, a few at a time. */
+    Stream<Rows> takenRows(Row prefix) {
+        if (!openWhenTaken) {
+            return Stream.empty();
+        }
+        SortedRows rows = table.taken();
+        return prefix.width() == 0 ? rows.pieces() : rows.piecesStartingWith(Rows.from(List.of(prefix)));
     }
 
-    /** The visible rows that the next {@link #takeChanges} may replace or remove, in key order. */
-    List<Row> replacedRows() {
-        return openWhenTaken && open ? table.replacedRows() : takenRows(new Row(0));
+    /** So many of those rows, of which there must be some. */
+    Rows takenSample(int count) {
+        return table.taken().sample(count);
     }
 
+    /** With the changes that it last gave. */
     long heapBytes() {
-        return pipeline.heapBytes() + table.heapBytes() + table.replacedBytes();
+        return pipeline.heapBytes() + table.heapBytes() + takenBytes;
     }
 
     /** The net change of the visible rows since the last call. */
-    RowChanges.Delta takeChanges() {
+    RowTable.Taken takeChanges(boolean wantsReplaced) {
+        try (var _ = growth.step()) {
+            return take(wantsReplaced);
+        }
+    }
+
+    private RowTable.Taken take(boolean wantsReplaced) {
         boolean wasOpen = openWhenTaken;
         openWhenTaken = open;
-        // The table counts one list of its rows, which the last result's changes may still fill.
-        growth.borrow(wasOpen == open ? 2 * table.replacedBytes() : table.listedBytes());
-        takenSize = open ? table.size() : 0;
-        List<Row> hiddenKeys = wasOpen && !open ? table.takenKeys() : List.of();
-        RowChanges.Delta changes = table.takeChanges();
-        return wasOpen && open
-                ? new RowChanges.Delta(new ArrayList<>(changes.upserted()), changes.removedKeys())
-                : new RowChanges.Delta(rows(), hiddenKeys);
+        growth.borrow(table.takeBytes());
+        Rows hidden = wasOpen && !open ? allTaken() : Rows.NONE;
+        RowTable.Taken taken = table.takeChanges(wantsReplaced && wasOpen && open);
+        if (!wasOpen || !open) {
+            Rows shown = open ? allTaken() : Rows.NONE;
+            taken = new RowTable.Taken(new RowChanges.Delta(shown, hidden.keys(keyCount)), hidden);
+        }
+        takenBytes = Rows.from(taken.changes().upserted()).heapBytes()
+                + Rows.from(taken.changes().removedKeys()).heapBytes();
+        return taken;
+    }
+
+    private Rows allTaken() {
+        growth.borrow(2 * table.taken().unpackedBytes());
+        return Rows.concat(table.taken().pieces().toList());
     }
 }

@@ -2,6 +2,7 @@ package io.surety.operators.rows;
 
 import io.surety.operators.Slice;
 import io.surety.operators.stage.Row;
+import io.surety.operators.stage.Rows;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.KeyedPlan;
@@ -12,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes {@link RowChanges} in slices, from rows that need not all exist at once. */
 final class ItemWriter {
-    private static final int WORK_PER_ROW = 20;
+    private static final int WORK_PER_ROW = 5;
 
-    private record Part(Iterator<Row> rows, RowColumns columns) {
+    private record Part(Iterator<Rows> pieces, RowColumns columns) {
         Part(List<Row> rows, List<ColumnType> types) {
-            this(rows.iterator(), new RowColumns(types, rows.size()));
+            this(List.of(Rows.from(rows)).iterator(), new RowColumns(types, rows.size()));
         }
     }
 
@@ -33,14 +34,26 @@ final class ItemWriter {
         }
     }
 
+    /** For a base, whose deltas are empty and whose rows are in tables. Those must not change until it is written. */
+    ItemWriter(KeyedPlan plan, RowChanges item, List<SortedRows> tables) {
+        this(plan, item);
+        for (int index = 0; index < tables.size(); index++) {
+            SortedRows rows = tables.get(index);
+            RowColumns columns = new RowColumns(plan.feeds().get(index).columns(), rows.size());
+            parts.set(2 * index, new Part(rows.pieces().iterator(), columns));
+        }
+    }
+
     /** The item, or null if that needs another call. */
     byte @Nullable [] write(Slice slice) {
         for (Part part : parts) {
-            for (; !part.columns.isFull(); slice.spend(WORK_PER_ROW)) {
+            while (!part.columns.isFull()) {
                 if (slice.isOver()) {
                     return null;
                 }
-                part.columns.add(part.rows.next());
+                Rows piece = part.pieces.next();
+                part.columns.add(piece);
+                slice.spend((long) WORK_PER_ROW * piece.size());
             }
         }
         ByteWriter out = new ByteWriter();

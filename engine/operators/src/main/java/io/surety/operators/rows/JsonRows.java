@@ -1,7 +1,8 @@
 package io.surety.operators.rows;
 
+import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Row;
-import io.surety.operators.stage.RowMap;
+import io.surety.operators.stage.Rows;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.bytes.ByteWriter;
@@ -9,10 +10,9 @@ import io.surety.query.plan.QueryPlan;
 import io.surety.storage.HeapSize;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Writes a result's rows and keys as JSON. */
 final class JsonRows {
@@ -25,9 +25,12 @@ final class JsonRows {
 
     private static final int SAMPLED_ROWS = 64;
 
-    private static final int ROWS_A_PIECE = 1024;
+    /** A line is written in pieces of about this size, each of which is asked for. */
+    private static final int PIECE_BYTES = 64 << 10;
 
-    private record Field(String name, List<? extends byte @Nullable []> items) {}
+    private static final int ROWS_AT_A_TIME = 32;
+
+    private record Field(String name, List<byte[]> items) {}
 
     private final Growth growth;
     private final List<ColumnType> keyTypes;
@@ -45,97 +48,63 @@ final class JsonRows {
 
     /** Writes {@code "rows":[...],"removed":[...],"withheld":[...]}. */
     void writeChanges(RowChanges.Delta changes, Predicate<Row> withheld, ByteWriter json) {
+        Rows upserted = Rows.from(changes.upserted());
+        Rows removed = Rows.from(changes.removedKeys());
+        Rows hidden = Changes.of(removed, -1)
+                .where(row -> withheld.test(removed.get(row)))
+                .rows();
+        JsonArrays keys = new JsonArrays(0, keyTypes, removed.size());
         writeFields(
                 json,
-                field("\"rows\":", changes.upserted().stream().map(this::render)),
-                field(",\"removed\":", changes.removedKeys().stream().map(this::renderKey)),
-                field(
-                        ",\"withheld\":",
-                        changes.removedKeys().stream().filter(withheld).map(this::renderKey)));
+                field("\"rows\":", Stream.of(upserted), new JsonArrays(keyCount(), columnTypes, upserted.size())),
+                field(",\"removed\":", Stream.of(removed), keys),
+                field(",\"withheld\":", Stream.of(hidden), keys));
     }
 
-    /** Writes {@code "rows":[...]}. It keeps no object for each row, since the collector would copy them all in one pause. */
-    void writeOnce(List<Row> rows, ByteWriter json) {
-        Stream<byte[]> pieces = IntStream.range(0, Math.ceilDiv(rows.size(), ROWS_A_PIECE))
-                .map(piece -> piece * ROWS_A_PIECE)
-                .mapToObj(from -> {
-                    ByteWriter piece = new ByteWriter();
-                    for (Row row : rows.subList(from, Math.min(rows.size(), from + ROWS_A_PIECE))) {
-                        JsonValues.write(piece.size() == 0 ? piece : piece.putByte(','), render(row));
-                    }
-                    return piece.toBytes();
-                });
-        writeFields(json, field("\"rows\":", pieces));
+    /** Writes {@code "rows":[...]}. The count is only a hint. */
+    void writeAll(Stream<Rows> rows, int count, ByteWriter json) {
+        writeFields(json, field("\"rows\":", rows, new JsonArrays(keyCount(), columnTypes, count)));
     }
 
-    /** Refuses at once what would keep the view's other readers waiting until most of it had been rendered. */
-    void foreseeLineOf(List<Row> rows) {
-        if (rows.size() > SAMPLED_ROWS * SAMPLED_ROWS) {
-            long shortest = IntStream.range(0, SAMPLED_ROWS)
-                    .map(sample -> render(rows.get(sample * (rows.size() / SAMPLED_ROWS))).length)
-                    .min()
-                    .orElseThrow();
-            growth.foresee((1 + LINE_COPIES) * shortest * rows.size());
-        }
-    }
-
-    /** Rows that are written again and again. Each is rendered once, and then only copied. */
-    final class Rendered {
-        private final RowMap keys = new RowMap(keyCount());
-        // By key number, with null at a free one.
-        private final List<byte @Nullable []> rows = new ArrayList<>();
-        private long textBytes;
-
-        void update(RowChanges.Delta changes) {
-            for (Row key : changes.removedKeys()) {
-                int number = keys.find(key);
-                keys.remove(number);
-                set(number, null);
+    /** Refuses at once what would keep the view's other readers waiting until most of it had been written. */
+    void foreseeLineOf(int count, IntFunction<Rows> sampleOf) {
+        if (count > SAMPLED_ROWS * SAMPLED_ROWS) {
+            Rows sample = sampleOf.apply(SAMPLED_ROWS);
+            JsonArrays arrays = new JsonArrays(keyCount(), columnTypes, SAMPLED_ROWS);
+            ByteWriter text = new ByteWriter();
+            long shortest = Long.MAX_VALUE;
+            for (int row = 0; row < SAMPLED_ROWS; row++) {
+                text.resize(0);
+                arrays.write(sample, row, row + 1, text);
+                shortest = Math.min(shortest, text.size());
             }
-            for (Row row : changes.upserted()) {
-                int number = keys.numberOfKey(row);
-                if (number == rows.size()) {
-                    rows.add(null);
-                }
-                byte[] text = render(row);
-                growth.expect(row.heapBytes() + HeapSize.of(text));
-                set(number, text);
-            }
-        }
-
-        /** Writes {@code "rows":[...]}. */
-        void write(ByteWriter json) {
-            writeFields(json, new Field("\"rows\":", rows));
-        }
-
-        boolean isEmpty() {
-            return textBytes == 0;
-        }
-
-        long heapBytes() {
-            return keys.heapBytes() + HeapSize.ofArray(rows.size(), HeapSize.REFERENCE) + textBytes;
-        }
-
-        private void set(int number, byte @Nullable [] row) {
-            textBytes += HeapSize.of(row) - HeapSize.of(rows.set(number, row));
+            growth.foresee((1 + LINE_COPIES) * shortest * count);
         }
     }
 
-    private byte[] render(Row row) {
-        return JsonValues.array(row, keyCount(), columnTypes);
-    }
-
-    private byte[] renderKey(Row key) {
-        return JsonValues.array(key, 0, keyTypes);
-    }
-
-    private Field field(String name, Stream<byte[]> texts) {
+    private Field field(String name, Stream<Rows> all, JsonArrays arrays) {
         List<byte[]> items = new ArrayList<>();
-        texts.forEach(text -> {
-            growth.borrow(HeapSize.of(text) + 2 * HeapSize.REFERENCE);
-            items.add(text);
+        ByteWriter piece = new ByteWriter();
+        all.forEachOrdered(rows -> {
+            for (int from = 0; from < rows.size(); from += ROWS_AT_A_TIME) {
+                int to = Math.min(rows.size(), from + ROWS_AT_A_TIME);
+                arrays.write(rows, from, to, piece.size() == 0 ? piece : piece.putByte(','));
+                if (piece.size() >= PIECE_BYTES) {
+                    items.add(take(piece));
+                }
+            }
         });
+        if (piece.size() > 0) {
+            items.add(take(piece));
+        }
         return new Field(name, items);
+    }
+
+    private byte[] take(ByteWriter piece) {
+        growth.borrow(HeapSize.ofArray(piece.size(), 1));
+        byte[] text = piece.toBytes();
+        piece.resize(0);
+        return text;
     }
 
     private void writeFields(ByteWriter json, Field... fields) {
@@ -143,7 +112,7 @@ final class JsonRows {
         for (Field field : fields) {
             bytes += field.name.length() + "[]".length();
             for (byte[] item : field.items) {
-                bytes += item == null ? 0 : item.length + 1;
+                bytes += item.length + 1;
             }
         }
         if (json.size() + bytes > MAX_LINE_BYTES) {
@@ -160,9 +129,7 @@ final class JsonRows {
         JsonValues.write(json, field.name + "[");
         int start = json.size();
         for (byte[] item : field.items) {
-            if (item != null) {
-                JsonValues.write(json.size() == start ? json : json.putByte(','), item);
-            }
+            JsonValues.write(json.size() == start ? json : json.putByte(','), item);
         }
         json.putByte(']');
     }

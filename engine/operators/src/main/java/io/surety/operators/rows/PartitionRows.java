@@ -3,9 +3,11 @@ package io.surety.operators.rows;
 import io.surety.operators.Slice;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
+import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Pipeline;
 import io.surety.operators.stage.Pipeline.FailedColumns;
+import io.surety.operators.stage.Rows;
 import io.surety.query.plan.Gather;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
@@ -13,6 +15,7 @@ import io.surety.query.plan.Stage;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,7 +96,7 @@ public final class PartitionRows {
     }
 
     /**
-     * Takes changes to the rows of one of the plan's window aggregations. Before each {@link #take}, call it for every
+     * Takes changes to the rows of one of the plan's window aggregations. Before each {@link #flush}, call it for every
      * window, with the slide's scalars, even if nothing changed. Many changes may be split over several calls.
      */
     public void apply(int window, Changes changes, Scalars scalars) {
@@ -104,6 +107,17 @@ public final class PartitionRows {
         }
     }
 
+    /** Passes on what the stages have held back of a slide's changes, and says whether that is done. Only then can it end. */
+    public boolean flush(Scalars scalars, Slice slice) {
+        for (int feed = 0; feed < pipelines.size(); feed++) {
+            RowTable table = tables.get(feed);
+            if (!pipelines.get(feed).flush(scalars, slice, changes -> publish(table, changes, scalars))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /**
      * Ends a slide, and returns its item, or null if a reader needs none.
      *
@@ -112,7 +126,7 @@ public final class PartitionRows {
     public byte @Nullable [] take(IntFunction<@Nullable String> windowFailure) {
         List<String> failures = failuresOf(windowFailure);
         List<RowChanges.Delta> deltas =
-                tables.stream().map(RowTable::takeChanges).toList();
+                tables.stream().map(table -> table.takeChanges(false).changes()).toList();
         changed = !failures.equals(takenFailures)
                 || deltas.stream()
                         .anyMatch(delta -> !delta.upserted().isEmpty()
@@ -124,12 +138,7 @@ public final class PartitionRows {
     /** Ends a slide whose rows readers already have. */
     public void skip(IntFunction<@Nullable String> windowFailure) {
         takenFailures = failuresOf(windowFailure);
-        tables.forEach(RowTable::forgetChanges);
-    }
-
-    /** Does in slices the sorting of new keys that {@link #take} would do at once, and says whether that is done. */
-    public boolean sortKeys(Slice slice) {
-        return tables.stream().allMatch(table -> table.sortKeys(slice));
+        tables.forEach(table -> table.takeChanges(false));
     }
 
     /** Whether the slide just taken has anything to tell a reader, with or without earlier items. */
@@ -140,21 +149,28 @@ public final class PartitionRows {
     /** Works towards an item with every row, in place of the one just taken. Null until it is done, and nothing else may be called. */
     public byte @Nullable [] base(Slice slice) {
         if (base == null) {
-            base = new ItemWriter(plan, whole());
+            base = new ItemWriter(
+                    plan,
+                    baseOf(_ -> Rows.NONE),
+                    tables.stream().map(RowTable::taken).toList());
         }
         byte[] item = base.write(slice);
         base = item == null ? base : null;
         return item;
     }
 
-    /** Every row of the slide just ended. They are made as they are read, which must be before anything changes. */
+    /** Every row of the slide just ended. */
     public RowChanges whole() {
+        return baseOf(table -> Rows.concat(table.taken().pieces().toList()));
+    }
+
+    private RowChanges baseOf(Function<RowTable, Rows> rows) {
         return new RowChanges(
                 true,
                 rowCount(),
                 takenFailures,
                 tables.stream()
-                        .map(table -> new RowChanges.Delta(table.rows(), List.of()))
+                        .map(table -> new RowChanges.Delta(rows.apply(table), List.of()))
                         .toList());
     }
 
@@ -171,15 +187,30 @@ public final class PartitionRows {
     public long heapBytes() {
         return projection.heapBytes()
                 + pipelines.stream().mapToLong(Pipeline::heapBytes).sum()
-                + tables.stream().mapToLong(RowTable::encodedHeapBytes).sum();
+                + tables.stream()
+                        .mapToLong(table -> table.heapBytes() + table.takeBytes())
+                        .sum();
     }
 
     /** A plan whose projection is tried here has one feed. A row with a failed column may fail any projection. */
     private void publish(RowTable table, Changes changes, Scalars scalars) {
         table.apply(changes);
-        if (query.rowsStandAlone()) {
-            var _ = projection.apply(projectsEveryRow ? changes : changes.where((row, _) -> row.hasFailure()), scalars);
+        if (table.isCluttered()) {
+            table.compact();
         }
+        if (query.rowsStandAlone()) {
+            var _ = projection.apply(projectsEveryRow ? changes : failedAmong(changes), scalars);
+        }
+    }
+
+    private static Changes failedAmong(Changes changes) {
+        List<Vector> failing = IntStream.range(0, changes.rows().width())
+                .mapToObj(changes.rows()::column)
+                .filter(Vector::hasFailure)
+                .toList();
+        return failing.isEmpty()
+                ? Changes.NONE
+                : changes.where(row -> failing.stream().anyMatch(cells -> cells.failure(row) != null));
     }
 
     /** Empty if the feed is sound. */

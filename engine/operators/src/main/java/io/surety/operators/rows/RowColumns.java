@@ -2,14 +2,14 @@ package io.surety.operators.rows;
 
 import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Failure;
-import io.surety.operators.stage.Row;
+import io.surety.operators.expression.Vector;
+import io.surety.operators.stage.Rows;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.HeapSize;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** Some rows on their way to bytes. Each column is its rows' states, then the values of those that have one. */
 final class RowColumns {
     // The states of a row's column.
-    private static final int HAS_VALUE = 0;
+    static final int HAS_VALUE = 0;
     private static final int IS_NULL = 1;
     private static final int OVERFLOWED = 2;
     private static final int DIVIDED_BY_ZERO = 3;
-    private static final int IS_WIDE_SUM = 4;
+    static final int IS_WIDE_SUM = 4;
 
     private final Column[] columns;
     private final int rowCount;
@@ -42,18 +42,26 @@ final class RowColumns {
             numbers = new long[isText ? 0 : rowCount];
         }
 
-        void add(Row row, int column) {
-            if (row.isNull(column)) {
-                states = states == null ? new long[rowCount] : states;
-                states[size] = stateOf(row, column);
-                hasFailure |= states[size] != IS_NULL;
-                if (states[size] == IS_WIDE_SUM && !isText) {
-                    rest.putBytes(Objects.requireNonNull(row.wideSum(column)).toByteArray());
+        void add(Vector cells, int count) {
+            if (cells.isPlain() && !isText) {
+                System.arraycopy(cells.numbers(), 0, numbers, numberCount, count);
+                numberCount += count;
+                return;
+            }
+            for (int row = 0; row < count; row++) {
+                if (!cells.hasValue(row)) {
+                    states = states == null ? new long[rowCount] : states;
+                    int state = stateOf(cells, row);
+                    states[size + row] = state;
+                    hasFailure |= state != IS_NULL;
+                    if (state == IS_WIDE_SUM && !isText) {
+                        rest.putBytes(Objects.requireNonNull(cells.wideSum(row)).toByteArray());
+                    }
+                } else if (isText) {
+                    rest.putString(cells.texts()[row]);
+                } else {
+                    numbers[numberCount++] = cells.numbers()[row];
                 }
-            } else if (isText) {
-                rest.putString(row.text(column));
-            } else {
-                numbers[numberCount++] = row.number(column);
             }
         }
     }
@@ -72,11 +80,11 @@ final class RowColumns {
         return hasFailure;
     }
 
-    void add(Row row) {
+    void add(Rows rows) {
         for (int column = 0; column < columns.length; column++) {
-            columns[column].add(row, column);
+            columns[column].add(rows.column(column), rows.size());
         }
-        size++;
+        size += rows.size();
     }
 
     void write(ByteWriter out) {
@@ -89,46 +97,50 @@ final class RowColumns {
         }
     }
 
-    static List<Row> read(ByteReader in, List<ColumnType> types, Growth growth) {
+    static Rows read(ByteReader in, List<ColumnType> types, Growth growth) {
         // With no columns there is nothing to tell two rows apart.
         int count = types.isEmpty() ? in.getCount(1) : PackedLongs.readCount(in);
-        growth.borrow(count * (Row.mostBytes(types.size()) + HeapSize.REFERENCE + 2 * Long.BYTES));
-        Row[] rows = new Row[count];
-        Arrays.setAll(rows, _ -> new Row(types.size()));
-        long[] states = new long[rows.length];
-        long[] numbers = new long[rows.length];
-        for (int column = 0; column < types.size() && rows.length > 0; column++) {
-            boolean text = types.get(column).kind() == ColumnType.Kind.VARCHAR;
-            PackedLongs.read(in, states, 0, rows.length);
-            if (!text) {
-                PackedLongs.read(in, numbers, 0, (int) Arrays.stream(states)
-                        .filter(state -> state == HAS_VALUE)
-                        .count());
-            }
-            int next = 0;
-            for (int index = 0; index < rows.length; index++) {
-                if (states[index] == IS_NULL) {
-                    rows[index].setNull(column);
-                } else if (states[index] == IS_WIDE_SUM && !text) {
-                    rows[index].setFailed(column, Failure.OVERFLOW, Failed.readSum(in));
-                } else if (states[index] != HAS_VALUE) {
-                    rows[index].setFailed(column, failureOfState(states[index]), null);
-                } else if (text) {
-                    String value = in.getString();
-                    growth.borrow(FeedCopy.bytesOf(value));
-                    rows[index].set(column, value);
-                } else {
-                    rows[index].set(column, numbers[next++]);
-                }
-            }
+        if (count == 0) {
+            return Rows.NONE;
         }
-        return Arrays.asList(rows);
+        growth.borrow(count * (Long.BYTES + types.size() * (1L + Long.BYTES + HeapSize.REFERENCE)));
+        long[] states = new long[count];
+        return Rows.byColumn(count, types.size(), column -> read(in, types.get(column), states, growth));
     }
 
-    private static int stateOf(Row row, int column) {
-        return switch (row.failure(column)) {
-            case null -> row.isNull(column) ? IS_NULL : HAS_VALUE;
-            case OVERFLOW -> row.wideSum(column) == null ? OVERFLOWED : IS_WIDE_SUM;
+    private static Vector read(ByteReader in, ColumnType type, long[] states, Growth growth) {
+        Vector cells = Vector.allocate(type, states.length);
+        PackedLongs.read(in, states, 0, states.length);
+        int valueCount = 0;
+        for (long state : states) {
+            valueCount += state == HAS_VALUE ? 1 : 0;
+        }
+        if (!cells.isText()) {
+            long[] numbers = cells.numbers();
+            PackedLongs.read(in, numbers, 0, valueCount);
+            for (int row = states.length - 1, last = valueCount - 1; row > last; row--) {
+                numbers[row] = states[row] == HAS_VALUE ? numbers[last--] : 0;
+            }
+        }
+        for (int row = 0; (cells.isText() || valueCount < states.length) && row < states.length; row++) {
+            if (states[row] == IS_NULL) {
+                cells.setNull(row);
+            } else if (states[row] == IS_WIDE_SUM && !cells.isText()) {
+                cells.setFailed(row, Failure.OVERFLOW, Failed.readSum(in));
+            } else if (states[row] != HAS_VALUE) {
+                cells.setFailed(row, failureOfState(states[row]), null);
+            } else if (cells.isText()) {
+                cells.texts()[row] = in.getString();
+                growth.borrow(FeedCopy.bytesOf(cells.texts()[row]));
+            }
+        }
+        return cells;
+    }
+
+    private static int stateOf(Vector cells, int row) {
+        return switch (cells.failure(row)) {
+            case null -> IS_NULL;
+            case OVERFLOW -> cells.wideSum(row) == null ? OVERFLOWED : IS_WIDE_SUM;
             case DIVISION_BY_ZERO -> DIVIDED_BY_ZERO;
         };
     }

@@ -1,7 +1,9 @@
 package io.surety.operators.rows;
 
 import io.surety.operators.expression.Numbers;
+import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Row;
+import io.surety.operators.stage.Rows;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
@@ -85,13 +87,21 @@ final class RowKeys {
                 || withheld.stream().anyMatch(keys -> keys.contains(hash.applyAsLong(key)));
     }
 
-    /** Passes the rows of a feed whose routing column hashes into a range. */
-    static Predicate<Row> within(KeyedPlan.Feed feed, HashRange share) {
-        if (share.equals(HashRange.ALL)) {
-            return _ -> true;
+    /** Picks the rows of a feed whose routing column hashes into a range. */
+    static Rows within(KeyedPlan.Feed feed, HashRange share, Rows rows) {
+        if (share.equals(HashRange.ALL) || rows.isEmpty()) {
+            return rows;
         }
-        ToLongFunction<Row> hash = hashOf(feed.routingColumn(), feed.columns().get(feed.routingColumn()));
-        return row -> share.contains(hash.applyAsLong(row));
+        Vector homes = rows.column(feed.routingColumn());
+        boolean text = feed.columns().get(feed.routingColumn()).kind() == ColumnType.Kind.VARCHAR;
+        int[] picked = new int[rows.size()];
+        int count = 0;
+        for (int row = 0; row < picked.length; row++) {
+            long home = text ? Routing.digestOf(homes.hasValue(row) ? homes.texts()[row] : "") : homes.numberAt(row);
+            picked[count] = row;
+            count += share.contains(Routing.hashOf(home)) ? 1 : 0;
+        }
+        return count == picked.length ? rows : rows.select(picked, count);
     }
 
     private static ToLongFunction<Row> hashOf(int column, ColumnType type) {

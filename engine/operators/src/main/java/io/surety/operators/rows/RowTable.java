@@ -1,231 +1,136 @@
 package io.surety.operators.rows;
 
-import io.surety.operators.Slice;
 import io.surety.operators.stage.Changes;
-import io.surety.operators.stage.Row;
-import io.surety.operators.stage.RowMap;
-import io.surety.operators.stage.RowSlots;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.AbstractList;
+import io.surety.operators.stage.Rows;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Rows by their key, which can tell their net change since it was last taken. */
+/** Rows by their key, which can tell their net change since it was last taken. Changes are only listed until then. */
 final class RowTable {
-    /** A row's places in the lists and bit sets that hold it while it is written out. */
-    private static final int LISTED_BYTES = 16;
+    private static final int LEAST_COMPACTED = 1 << 14;
 
-    private static final int TAKEN_BYTES = 16;
-    private static final int FEW_TAKEN = 256;
+    /** A take lets go of the list, and then holds three forms of it at most. */
+    private static final int COPIES_IN_A_TAKE = 2;
+
+    /**
+     * A table's net change.
+     *
+     * @param replaced if asked for, the earlier form of each row that changed or left, in key order
+     */
+    record Taken(RowChanges.Delta changes, Rows replaced) {}
 
     private final int keyCount;
-    // Also holds the rows that have left since the last take.
-    private final RowMap rows;
-    private final KeyOrder order;
-    private final BitSet present = new BitSet();
-    private final BitSet added = new BitSet();
-    private final BitSet altered = new BitSet();
-    // The rows that have changed or left since, as they then were.
-    private IntArrayList takenNumbers = new IntArrayList();
-    private RowSlots taken = new RowSlots();
+    /** As of the last take. */
+    private final SortedRows taken;
+
+    private List<Changes> listed = new ArrayList<>();
+    private long listedCount;
+    private long listedBytes;
     private int size;
-    private long rowBytes;
 
     RowTable(int keyCount) {
         this.keyCount = keyCount;
-        this.rows = new RowMap(keyCount);
-        this.order = new KeyOrder(rows);
+        taken = new SortedRows(keyCount);
     }
 
     int size() {
         return size;
     }
 
-    /** With room for all its rows as objects, which they are whenever they are written out. */
+    SortedRows taken() {
+        return taken;
+    }
+
     long heapBytes() {
-        return rows.heapBytes() + order.heapBytes() + listedBytes();
+        return taken.heapBytes() + listedBytes;
     }
 
-    /** For a table that is only ever encoded, which needs no objects. It has room for every row to change at once. */
-    long encodedHeapBytes() {
-        return rows.heapBytes() + order.heapBytes() + rows.rowsBytes() + (long) size * TAKEN_BYTES;
+    /** What the next take holds for a moment, on top of {@link #heapBytes}. */
+    long takeBytes() {
+        return COPIES_IN_A_TAKE * listedBytes + RowSort.BYTES_PER_ROW * listedCount;
     }
 
-    /** The earlier forms of the rows that have changed since the last take. */
-    long replacedBytes() {
-        return takenNumbers.size() * (rowBytes + TAKEN_BYTES);
-    }
-
-    /** What a list of all its rows takes. */
-    long listedBytes() {
-        return Math.max(size, takenNumbers.size()) * (rowBytes + LISTED_BYTES);
+    /** Whether the list has grown so far past the table that it is time to {@link #compact} it. */
+    boolean isCluttered() {
+        return listedCount > LEAST_COMPACTED + 2L * ((long) size + taken.size()) || listed.size() > LEAST_COMPACTED;
     }
 
     void apply(Changes changes) {
-        rowBytes = Math.max(rowBytes, changes.rowBytes());
-        for (int index = 0; index < changes.size(); index++) {
-            rows.fetchAhead(changes, index);
-            Row row = changes.row(index);
+        size += changes.growth();
+        list(changes.withoutOverridden(keyCount));
+    }
 
-            if (changes.sign(index) > 0) {
-                enter(row);
-            } else {
-                leave(row);
-            }
-            size += changes.sign(index);
-        }
+    /** Keeps one change for each key, so that rows which come and go between two takes leave nothing, however rarely those come. */
+    void compact() {
+        Changes net = unlist();
+        list(net.where(index -> net.sign(index) > 0 || taken.hasKeyOf(net.rows(), index)));
     }
 
     /** Has every row leave. */
     void clear() {
-        present.stream().boxed().toList().forEach(number -> leave(rows.get(number)));
+        var _ = unlist();
+        taken.pieces().forEach(piece -> list(Changes.of(piece, -1)));
         size = 0;
     }
 
-    private void enter(Row row) {
-        int number = rows.find(row);
-        if (number == RowMap.ABSENT) {
-            number = rows.add(row);
-            order.add(number);
-            added.set(number);
-        } else if (present.get(number)) {
-            throw new IllegalStateException(row + " entered a table with " + rows.get(number));
-        } else {
-            rows.replace(number, row);
+    Taken takeChanges(boolean wantsReplaced) {
+        Changes net = unlist();
+        Rows removed = taken.remove(net.where(index -> net.sign(index) < 0).rows());
+        Rows entering = net.where(index -> net.sign(index) > 0).rows();
+        SortedRows.Outcome outcome = taken.put(entering, wantsReplaced);
+        if (taken.size() != size) {
+            throw new IllegalStateException("a table has " + taken.size() + " rows, but its changes add up to " + size);
         }
-        present.set(number);
+        int count = outcome.alteredCount();
+        Rows upserted = count == entering.size() ? entering : entering.select(outcome.altered(), count);
+        return new Taken(
+                new RowChanges.Delta(upserted, removed.keys(keyCount)),
+                wantsReplaced ? replaced(removed, outcome) : Rows.NONE);
     }
 
-    private void leave(Row row) {
-        int number = rows.find(row);
-        if (number == RowMap.ABSENT || !present.get(number) || !rows.holds(number, row)) {
-            throw new IllegalStateException(row + " left a table that does not have it");
+    /** Every row as it is now, in key order. */
+    Rows rows() {
+        compact();
+        List<Changes> all = new ArrayList<>();
+        taken.pieces().forEach(piece -> all.add(Changes.of(piece, 1)));
+        all.addAll(listed);
+        Changes net = lastOfEachKey(Changes.concat(all));
+        return net.where(index -> net.sign(index) > 0).rows();
+    }
+
+    private Rows replaced(Rows removed, SortedRows.Outcome outcome) {
+        int[] changed = new int[outcome.alteredCount()];
+        int count = 0;
+        for (int i = 0; i < changed.length; i++) {
+            changed[count] = outcome.altered()[i];
+            count += outcome.isNew()[changed[count]] ? 0 : 1;
         }
-        present.clear(number);
-        // A row that came and went between two takes leaves nothing, however rarely they come.
-        if (added.get(number)) {
-            added.clear(number);
-            remove(number);
-        } else if (!altered.get(number)) {
-            altered.set(number);
-            taken.set(takenNumbers.size(), row);
-            takenNumbers.add(number);
+        Rows all = Rows.concat(List.of(removed, outcome.before().select(changed, count)));
+        return all.select(RowSort.lastOfEachKey(all, keyCount), all.size());
+    }
+
+    private void list(Changes changes) {
+        if (changes.size() > 0) {
+            listed.add(changes);
+            listedCount += changes.size();
+            listedBytes += changes.heapBytes();
         }
     }
 
-    private void remove(int number) {
-        order.remove(number);
-        rows.remove(number);
-    }
-
-    /** Sorts many new keys in slices, ahead of a take, and says whether that is done. */
-    boolean sortKeys(Slice slice) {
-        return order.settle(slice);
-    }
-
-    /** Its new and changed rows are made whenever they are read, which must be before the table changes again. */
-    RowChanges.Delta takeChanges() {
-        var _ = sortKeys(new Slice(Long.MAX_VALUE));
-        IntArrayList upserted = IntArrayList.toList(added.stream());
-        IntArrayList removed = new IntArrayList();
-        for (int i = 0; i < takenNumbers.size(); i++) {
-            int number = takenNumbers.getInt(i);
-            if (!present.get(number)) {
-                removed.add(number);
-            } else if (!rows.holds(number, earlierForm(i))) {
-                upserted.add(number);
-            }
+    /** Empties the list, and returns each key's last change, in key order. */
+    private Changes unlist() {
+        if (listed.isEmpty()) {
+            return Changes.NONE;
         }
-        RowChanges.Delta changes = new RowChanges.Delta(
-                viewOf(order.sorted(upserted)),
-                Arrays.stream(order.sorted(removed))
-                        .mapToObj(number -> rows.key(number, keyCount))
-                        .toList());
-        forgetChanges();
-        return changes;
+        Changes all = Changes.concat(listed);
+        listed = new ArrayList<>();
+        listedCount = 0;
+        listedBytes = 0;
+        return lastOfEachKey(all);
     }
 
-    /** A take whose changes nobody wants. */
-    void forgetChanges() {
-        for (int i = 0; i < takenNumbers.size(); i++) {
-            if (!present.get(takenNumbers.getInt(i))) {
-                remove(takenNumbers.getInt(i));
-            }
-        }
-        added.clear();
-        altered.clear();
-        taken = takenNumbers.size() > FEW_TAKEN ? new RowSlots() : taken;
-        takenNumbers = new IntArrayList();
-    }
-
-    private Stream<Row> earlierForms() {
-        return IntStream.range(0, takenNumbers.size()).mapToObj(this::earlierForm);
-    }
-
-    private Row earlierForm(int index) {
-        return Objects.requireNonNull(taken.get(index));
-    }
-
-    private List<Row> viewOf(int[] numbers) {
-        return new AbstractList<>() {
-            @Override
-            public Row get(int index) {
-                return rows.get(numbers[index]);
-            }
-
-            @Override
-            public int size() {
-                return numbers.length;
-            }
-        };
-    }
-
-    /** The keys that had rows when the changes were last taken, in order. */
-    List<Row> takenKeys() {
-        return Arrays.stream(order.all())
-                .filter(number -> !added.get(number))
-                .mapToObj(number -> rows.key(number, keyCount))
-                .toList();
-    }
-
-    /** The rows that start with some columns, as they were when the changes were last taken. Read them before the next change. */
-    List<Row> takenRows(Row prefix, Growth growth) {
-        if (prefix.width() == 0 && added.isEmpty() && takenNumbers.isEmpty()) {
-            return rows();
-        }
-        IntStream numbers =
-                prefix.width() == keyCount ? IntStream.of(rows.find(prefix)) : IntStream.range(0, rows.limit());
-        Stream<Row> unchanged = numbers.filter(number ->
-                        number != RowMap.ABSENT && rows.has(number) && !added.get(number) && !altered.get(number))
-                .mapToObj(rows::get);
-        List<Row> found = new ArrayList<>();
-        Stream.concat(unchanged, earlierForms())
-                .filter(row -> prefix.compareTo(row) == 0)
-                .forEach(row -> {
-                    growth.borrow(rowBytes + LISTED_BYTES);
-                    found.add(row);
-                });
-        Collections.sort(found);
-        return found;
-    }
-
-    /** The rows that may have changed or left since the changes were last taken, as they were then, in key order. */
-    List<Row> replacedRows() {
-        return earlierForms().sorted().toList();
-    }
-
-    /** Every row, in key order, made as it is needed. The table must not change meanwhile. */
-    List<Row> rows() {
-        int[] numbers = order.all();
-        return viewOf(
-                numbers.length == size
-                        ? numbers
-                        : Arrays.stream(numbers).filter(present::get).toArray());
+    private Changes lastOfEachKey(Changes changes) {
+        int[] order = RowSort.lastOfEachKey(changes.rows(), keyCount);
+        return changes.select(order, order.length);
     }
 }

@@ -41,7 +41,7 @@ public final class RowView {
     private static final int SILENT_HOME_BYTES = 128;
 
     private final QueryPlan plan;
-    private final Growth growth = new Growth();
+    private final Growth growth = new Growth(this::measuredBytes);
     private final List<FeedCopy> feeds = new ArrayList<>();
     private final Map<Integer, RowChanges> failingPartitions = new TreeMap<>();
     private final Map<Integer, Set<Long>> silentHomes = new TreeMap<>();
@@ -63,7 +63,10 @@ public final class RowView {
         this.plan = plan;
         Gather gather = plan.gather();
         if (plan.keyed() != null) {
-            plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed, RowKeys.within(feed, share), growth)));
+            plan.keyed()
+                    .feeds()
+                    .forEach(feed ->
+                            feeds.add(new FeedCopy(feed.keyCount(), all -> RowKeys.within(feed, share, all), growth)));
         }
 
         gather.summaries()
@@ -168,11 +171,12 @@ public final class RowView {
     public void publish() {
         publishedSilent = List.copyOf(silentHomes.values());
         boolean summed = selections.values().stream().anyMatch(Selection::needsReplacedRows);
+        RowTable.Taken taken = rows.takeChanges(summed);
         try (var _ = growth.step()) {
-            List<Row> replaced = summed ? rows.replacedRows() : List.of();
-            RowChanges.Delta changes = rows.takeChanges();
-            selections.values().forEach(selection -> selection.update(changes, replaced));
+            growth.borrow(taken.replaced().heapBytes());
+            selections.values().forEach(selection -> selection.update(taken.changes(), taken.replaced()));
         }
+        growth.endResult();
         publishedGlobals = ShownGlobals.of(plan.gather(), scalars);
     }
 
@@ -196,6 +200,10 @@ public final class RowView {
     }
 
     public long heapBytes() {
+        return growth.chargedBytes();
+    }
+
+    private long measuredBytes() {
         return feeds.stream().mapToLong(FeedCopy::heapBytes).sum()
                 + summaries.stream().mapToLong(BranchRows::heapBytes).sum()
                 + rows.heapBytes()
@@ -252,14 +260,17 @@ public final class RowView {
     }
 
     private void advance() {
-        List<Changes> changes = feeds.stream().map(FeedCopy::takeChanges).toList();
+        List<List<Changes>> changes = feeds.stream().map(FeedCopy::takeChanges).toList();
         try (var _ = growth.step()) {
-            growth.borrow(changes.stream().mapToLong(Changes::heapBytes).sum());
+            growth.borrow(changes.stream()
+                    .flatMap(List::stream)
+                    .mapToLong(Changes::heapBytes)
+                    .sum());
             advance(changes);
         }
     }
 
-    private void advance(List<Changes> changes) {
+    private void advance(List<List<Changes>> changes) {
         List<@Nullable Long> values = new ArrayList<>(ofGlobals.globals());
         Map<Integer, Failed> failures = new TreeMap<>(ofGlobals.failures());
         scalars = new Scalars(ofGlobals.windowEnd(), values, failures);

@@ -3,6 +3,7 @@ package io.surety.operators.stage;
 import io.surety.operators.Slice;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
+import io.surety.operators.expression.Vector;
 import io.surety.query.plan.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Pipeline {
     private static final int REBOUND_ROWS = 1024;
     private static final int WORK_PER_ROW = 50;
+    private static final int WORK_PER_CHANGE = 10;
     private static final long ALL_COLUMNS = -1;
 
     private final Failures failures = new Failures();
@@ -69,7 +71,10 @@ public final class Pipeline {
         return columns.mapToLong(column -> 1L << column).reduce(0, (some, one) -> some | one);
     }
 
-    /** Returns how the output changes. The cost follows the changes, unless a scalar that matters has changed. */
+    /**
+     * Returns how the output changes, less what is held back until {@link #flush}. The cost follows the changes, unless a
+     * scalar that matters has changed.
+     */
     public Changes apply(Changes input, Scalars scalars) {
         return applyFrom(0, input, scalars);
     }
@@ -82,18 +87,36 @@ public final class Pipeline {
         // The last step goes first, so that none gets input while it is half done.
         for (int index = steps.size() - 1; index >= 0; index--) {
             for (int rows = REBOUND_ROWS; rows >= REBOUND_ROWS; ) {
-                Changes changes = new Changes();
-                rows = steps.get(index).rebind(scalars, REBOUND_ROWS, changes);
-                if (changes.size() > 0) {
-                    sink.accept(applyFrom(index + 1, changes, scalars));
-                }
-                slice.spend((long) WORK_PER_ROW * (rows + changes.size()));
+                int next = index + 1;
+                rows = steps.get(index)
+                        .rebind(scalars, REBOUND_ROWS, changes -> pass(next, changes, scalars, slice, sink));
+                slice.spend((long) WORK_PER_ROW * rows);
                 if (rows >= REBOUND_ROWS && slice.isOver()) {
                     return false;
                 }
             }
         }
         return true;
+    }
+
+    /** Hands on, in slices, the changes that were held back, and says whether that is done. Only then is its failure known. */
+    public boolean flush(Scalars scalars, Slice slice, Consumer<Changes> sink) {
+        for (int index = 0; index < steps.size(); index++) {
+            for (Changes changes; (changes = steps.get(index).release()) != null; ) {
+                pass(index + 1, changes, scalars, slice, sink);
+                if (slice.isOver()) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private void pass(int first, Changes changes, Scalars scalars, Slice slice, Consumer<Changes> sink) {
+        if (changes.size() > 0) {
+            sink.accept(applyFrom(first, changes, scalars));
+            slice.spend((long) WORK_PER_CHANGE * changes.size());
+        }
     }
 
     private Changes applyFrom(int first, Changes input, Scalars scalars) {
@@ -106,16 +129,26 @@ public final class Pipeline {
 
     /** Counts and drops the rows that have failed in some columns. */
     private Changes withoutFailed(Changes changes, long columns) {
-        if (columns == 0) {
-            return changes;
-        }
-        return changes.where((row, sign) -> {
-            Failure failure = row.failureAmong(columns);
-            if (failure != null) {
-                failures.add(failure, sign);
+        Changes sound = changes;
+        for (int column = 0; column < sound.rows().width(); column++) {
+            Changes some = sound;
+            Vector cells = some.rows().column(column);
+            if ((columns >>> column & 1) != 0 && cells.hasFailure()) {
+                sound = some.where(index -> {
+                    Failure failure = cells.failure(index);
+                    if (failure != null) {
+                        failures.add(failure, some.sign(index));
+                    }
+                    return failure == null;
+                });
             }
-            return failure == null;
-        });
+        }
+        return sound;
+    }
+
+    /** Whether some stage keeps each row of its input as a {@link Row}. */
+    public boolean keepsRows() {
+        return steps.stream().anyMatch(Step::keepsRows);
     }
 
     public long heapBytes() {

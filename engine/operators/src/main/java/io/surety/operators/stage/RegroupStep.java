@@ -2,33 +2,42 @@ package io.surety.operators.stage;
 
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
+import io.surety.operators.expression.Vector;
 import io.surety.operators.keyed.aggregate.Aggregator;
 import io.surety.operators.keyed.aggregate.Aggregators;
 import io.surety.query.plan.Stage;
 import io.surety.storage.HeapSize;
-import it.unimi.dsi.fastutil.booleans.BooleanArrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.math.BigInteger;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps aggregates for each group, and takes back what a leaving row once added. */
+/**
+ * Keeps aggregates for each group, and takes back what a leaving row once added. It holds its output back, since a group's
+ * rows may be spread over all of a slide's changes.
+ */
 final class RegroupStep implements Step {
-    private final int keyCount;
+    /** Some groups that have been touched, with their aggregates from before that, where they had a row. */
+    private record Touched(int[] groups, boolean[] hadRow, Rows before) {
+        long heapBytes() {
+            return HeapSize.of(groups) + HeapSize.ofArray(hadRow.length, 1) + before.heapBytes();
+        }
+    }
+
     private final List<Stage.Aggregate> aggregates;
     /** By column. The parts of one state share theirs. */
     private final Aggregator[] aggregators;
 
     private final GroupFailures[] failures;
-    private final RowMap groups;
-    private long[] rowCounts = {};
-    private boolean[] isTouched = {};
+    private final KeyNumbers groups;
+    private final Deque<Touched> touched = new ArrayDeque<>();
+    private long touchedBytes;
+    private int[] rowCounts = {};
+    private long[] isTouched = {};
 
     RegroupStep(Stage.Regroup regroup) {
-        this.keyCount = regroup.keyCount();
         this.aggregates = regroup.aggregates();
         this.aggregators = new Aggregator[aggregates.size()];
         this.failures = new GroupFailures[aggregates.size()];
@@ -40,116 +49,156 @@ final class RegroupStep implements Step {
                     : Aggregators.of(
                             aggregate.kind(), aggregate.quantile(), aggregate.argumentType(), aggregate.type());
         }
-        this.groups = new RowMap(keyCount);
+        this.groups = new KeyNumbers(regroup.keyCount());
     }
 
     @Override
     public Changes apply(Changes input, Scalars scalars) {
-        IntArrayList touched = new IntArrayList();
-        List<@Nullable Row> outputsBefore = new ArrayList<>();
-        for (int index = 0; index < input.size(); index++) {
-            groups.fetchAhead(input, index);
-            Row row = input.row(index);
-            int group = groups.numberOfKey(row);
-            if (group >= rowCounts.length) {
-                grow();
-            }
-            if (!isTouched[group]) {
-                isTouched[group] = true;
-                touched.add(group);
-                outputsBefore.add(outputOf(group));
-            }
-            add(group, row, input.sign(index));
+        if (input.size() == 0) {
+            return input;
         }
-        Changes output = new Changes();
-        for (int index = 0; index < touched.size(); index++) {
-            int group = touched.getInt(index);
-            isTouched[group] = false;
-            output.replace(outputsBefore.get(index), outputOf(group));
-            if (rowCounts[group] == 0) {
-                groups.remove(group);
+        int[] groupOfRow = groups.numbersOf(input.rows());
+        if (groups.limit() > rowCounts.length) {
+            grow();
+        }
+        touch(groupOfRow);
+        byte[] signs = input.signs();
+        for (int row = 0; row < groupOfRow.length; row++) {
+            rowCounts[groupOfRow[row]] += signs[row];
+        }
+        for (int index = 0; index < aggregators.length; index++) {
+            if (aggregates.get(index).part() <= 1) {
+                add(index, groupOfRow, input);
             }
         }
-        return output;
+        return Changes.NONE;
+    }
+
+    @Override
+    public @Nullable Changes release() {
+        Touched some = touched.poll();
+        if (some == null) {
+            return null;
+        }
+        touchedBytes -= some.heapBytes();
+        boolean[] hasRow = haveRows(some.groups);
+        Rows keys = groups.keysOf(some.groups, some.groups.length);
+        Rows after = aggregatesOf(some.groups, hasRow);
+        for (int i = 0; i < hasRow.length; i++) {
+            isTouched[some.groups[i] >>> 6] &= ~(1L << some.groups[i]);
+            if (!hasRow[i]) {
+                groups.remove(some.groups[i]);
+            }
+        }
+        return Changes.between(keys.beside(some.before), i -> some.hadRow[i], keys.beside(after), i -> hasRow[i])
+                .withoutUnchanged();
     }
 
     @Override
     public long heapBytes() {
-        return groups.heapBytes()
-                + HeapSize.of(rowCounts)
-                + isTouched.length
-                + Arrays.stream(failures).mapToLong(GroupFailures::heapBytes).sum()
-                + Arrays.stream(aggregators)
-                        .mapToLong(each -> each.heapBytes(rowCounts.length))
-                        .sum();
+        long bytes = groups.heapBytes() + HeapSize.of(rowCounts) + HeapSize.of(isTouched) + touchedBytes;
+        for (int index = 0; index < aggregators.length; index++) {
+            if (aggregates.get(index).part() <= 1) {
+                bytes += failures[index].heapBytes() + aggregators[index].heapBytes(rowCounts.length);
+            }
+        }
+        return bytes;
     }
 
     private void grow() {
-        rowCounts = LongArrays.grow(rowCounts, groups.limit());
-        isTouched = BooleanArrays.ensureCapacity(isTouched, rowCounts.length);
+        rowCounts = Arrays.copyOf(rowCounts, Math.max(groups.limit(), rowCounts.length + rowCounts.length / 8));
+        isTouched = Arrays.copyOf(isTouched, Math.ceilDiv(rowCounts.length, Long.SIZE));
         for (Aggregator aggregator : aggregators) {
             aggregator.grow(rowCounts.length);
         }
     }
 
-    private void add(int group, Row row, int sign) {
-        rowCounts[group] += sign;
-        for (int index = 0; index < aggregators.length; index++) {
-            Stage.Aggregate aggregate = aggregates.get(index);
-            Failure failure = row.failure(aggregate.column());
-            if (aggregate.part() <= 1 && failure != null) {
-                BigInteger wideSum = aggregate.weightColumn() < 0 ? row.wideSum(aggregate.column()) : null;
-                if (wideSum == null || !aggregators[index].addWide(group, wideSum, sign)) {
-                    failures[index].add(group, failure, sign);
+    private void touch(int[] groupOfRow) {
+        int[] fresh = new int[groupOfRow.length];
+        int count = 0;
+        for (int group : groupOfRow) {
+            fresh[count] = group;
+            count += (int) (~isTouched[group >>> 6] >>> group & 1);
+            isTouched[group >>> 6] |= 1L << group;
+        }
+        if (count > 0) {
+            int[] some = Arrays.copyOf(fresh, count);
+            boolean[] hadRow = haveRows(some);
+            touched.add(new Touched(some, hadRow, aggregatesOf(some, hadRow)));
+            touchedBytes += touched.getLast().heapBytes();
+        }
+    }
+
+    private boolean[] haveRows(int[] some) {
+        boolean[] have = new boolean[some.length];
+        for (int i = 0; i < some.length; i++) {
+            if (rowCounts[some[i]] < 0) {
+                throw new IllegalStateException(
+                        "more rows left group " + groups.keysOf(some, i + 1).getLast() + " than entered it");
+            }
+            have[i] = rowCounts[some[i]] > 0;
+        }
+        return have;
+    }
+
+    private void add(int index, int[] groupOfRow, Changes input) {
+        Stage.Aggregate aggregate = aggregates.get(index);
+        Vector values = input.rows().column(aggregate.column());
+        if (aggregate.weightColumn() < 0 && !aggregate.merges() && !values.hasFailure()) {
+            aggregators[index].change(groupOfRow, values, input.signs());
+            return;
+        }
+        for (int row = 0; row < groupOfRow.length; row++) {
+            Failure failure = values.failure(row);
+            if (failure != null) {
+                BigInteger wideSum = aggregate.weightColumn() < 0 ? values.wideSum(row) : null;
+                if (wideSum == null || !aggregators[index].addWide(groupOfRow[row], wideSum, input.sign(row))) {
+                    failures[index].add(groupOfRow[row], failure, input.sign(row));
                 }
-            } else if (aggregate.part() <= 1 && !row.isNull(aggregate.column())) {
-                add(aggregators[index], aggregate, group, row, sign);
+            } else if (values.hasValue(row)) {
+                add(aggregators[index], aggregate, groupOfRow[row], input, row);
             }
         }
     }
 
-    private static void add(Aggregator aggregator, Stage.Aggregate aggregate, int group, Row row, int sign) {
-        int column = aggregate.column();
-        long copies = aggregate.weightColumn() < 0 ? 1 : row.number(aggregate.weightColumn());
-        String text = row.textOrNull(column);
+    private static void add(Aggregator aggregator, Stage.Aggregate aggregate, int group, Changes input, int row) {
+        Rows rows = input.rows();
         if (aggregate.merges()) {
             long[] parts = new long[aggregate.kind().parts()];
-            Arrays.setAll(parts, part -> row.number(column + part));
-            aggregator.merge(group, parts, sign);
-        } else if (text != null) {
-            aggregator.add(group, text, sign * copies);
-        } else if (sign > 0) {
-            aggregator.add(group, row.number(column), copies);
+            Arrays.setAll(parts, part -> rows.column(aggregate.column() + part).numberAt(row));
+            aggregator.merge(group, parts, input.sign(row));
         } else {
-            aggregator.remove(group, row.number(column), copies);
+            long copies = aggregate.weightColumn() < 0
+                    ? 1
+                    : rows.column(aggregate.weightColumn()).numberAt(row);
+            aggregator.change(group, rows.column(aggregate.column()), row, input.sign(row), copies);
         }
     }
 
-    /** A group's row, or null if it is empty. */
-    private @Nullable Row outputOf(int group) {
-        if (rowCounts[group] < 0) {
-            throw new IllegalStateException("more rows left group " + groups.get(group) + " than entered it");
-        }
-        if (rowCounts[group] == 0) {
-            return null;
-        }
-        Row row = groups.key(group, keyCount + aggregators.length);
+    private Rows aggregatesOf(int[] some, boolean[] haveRows) {
+        Rows rows = Rows.blank(some.length, aggregators.length);
         for (int index = 0; index < aggregators.length; index++) {
             Aggregator aggregator = aggregators[index];
             int part = aggregates.get(index).part();
-            Failure failure = failures[index].of(group);
-            if (failure != null) {
-                row.setFailed(keyCount + index, failure, null);
-            } else if (part > 0) {
-                row.set(keyCount + index, aggregator.part(group, part - 1));
-            } else if (aggregator.isNull(group)) {
-                row.setNull(keyCount + index);
-            } else if (aggregator.overflows(group)) {
-                row.setFailed(keyCount + index, Failure.OVERFLOW, aggregator.wideSum(group));
-            } else {
-                row.set(keyCount + index, aggregator.finish(group));
+            Vector column = rows.column(index);
+            for (int i = 0; i < some.length; i++) {
+                if (!haveRows[i]) {
+                    continue;
+                }
+                Failure failure = failures[index].of(some[i]);
+                if (failure != null) {
+                    column.setFailed(i, failure, null);
+                } else if (part > 0) {
+                    column.numbers()[i] = aggregator.part(some[i], part - 1);
+                } else if (aggregator.isNull(some[i])) {
+                    column.setNull(i);
+                } else if (aggregator.overflows(some[i])) {
+                    column.setFailed(i, Failure.OVERFLOW, aggregator.wideSum(some[i]));
+                } else {
+                    column.numbers()[i] = aggregator.finish(some[i]);
+                }
             }
         }
-        return row;
+        return rows;
     }
 }

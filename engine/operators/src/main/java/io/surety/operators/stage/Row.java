@@ -3,6 +3,7 @@ package io.surety.operators.stage;
 import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Vector;
+import io.surety.operators.expression.Vectors;
 import io.surety.query.plan.Stage;
 import io.surety.storage.HeapSize;
 import java.math.BigInteger;
@@ -51,6 +52,18 @@ public final class Row implements Comparable<Row> {
         return values.isText() ? set(column, values.texts()[index]) : set(column, values.numbers()[index]);
     }
 
+    /** Gives a column to one row of a vector. */
+    void copyTo(int column, Vector values, int index) {
+        Failure failure = failure(column);
+        if (failure != null) {
+            values.setFailed(index, failure, wideSum(column));
+        } else if (isNull(column)) {
+            values.setNull(index);
+        } else {
+            values.set(index, Vector.VALUE, numbers[column], textOrNull(column));
+        }
+    }
+
     public Row setNull(int column) {
         nulls |= 1L << column;
         return this;
@@ -70,21 +83,6 @@ public final class Row implements Comparable<Row> {
 
     public @Nullable Failure failure(int column) {
         return isNull(column) && numbers[column] != 0 ? FAILURES[(int) numbers[column] - 1] : null;
-    }
-
-    /** The failure of the first column that has one, among those whose bits are set. */
-    public @Nullable Failure failureAmong(long columns) {
-        for (long left = nulls & columns; left != 0; left &= left - 1) {
-            Failure failure = failure(Long.numberOfTrailingZeros(left));
-            if (failure != null) {
-                return failure;
-            }
-        }
-        return null;
-    }
-
-    public boolean hasFailure() {
-        return failureAmong(-1) != null;
     }
 
     public int width() {
@@ -113,7 +111,7 @@ public final class Row implements Comparable<Row> {
     }
 
     /** Sets a column to all that another holds. */
-    void restore(int column, long number, @Nullable String text, boolean isNull) {
+    private void restore(int column, long number, @Nullable String text, boolean isNull) {
         if (text != null) {
             set(column, text);
         }
@@ -142,7 +140,7 @@ public final class Row implements Comparable<Row> {
         for (int column = 0; column < numbers.length; column++) {
             int order = Boolean.compare(isNull(column), other.isNull(column));
             if (order == 0) {
-                order = compareTexts(textOrNull(column), other.textOrNull(column));
+                order = Vectors.compare(textOrNull(column), other.textOrNull(column));
                 order = order == 0 ? Long.compare(numbers[column], other.numbers[column]) : order;
             }
             if (order != 0) {
@@ -150,10 +148,6 @@ public final class Row implements Comparable<Row> {
             }
         }
         return 0;
-    }
-
-    static int compareTexts(@Nullable String text, @Nullable String other) {
-        return text == null || other == null ? Boolean.compare(text == null, other == null) : text.compareTo(other);
     }
 
     @Override
@@ -166,13 +160,8 @@ public final class Row implements Comparable<Row> {
 
     @Override
     public int hashCode() {
-        return hashOfPrefix(numbers.length);
-    }
-
-    /** A null hashes as 0 does. */
-    int hashOfPrefix(int count) {
         long hash = 0;
-        for (int column = 0; column < count; column++) {
+        for (int column = 0; column < numbers.length; column++) {
             hash = Long.rotateLeft(hash + numbers[column], 23) * 0x9E3779B97F4A7C15L;
         }
         return Long.hashCode(hash);
@@ -190,8 +179,7 @@ public final class Row implements Comparable<Row> {
         return joined.toString();
     }
 
-    @Nullable
-    String textOrNull(int column) {
+    private @Nullable String textOrNull(int column) {
         return texts == null ? null : texts[column];
     }
 }

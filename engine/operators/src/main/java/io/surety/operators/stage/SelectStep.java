@@ -4,6 +4,8 @@ import io.surety.operators.expression.Evaluator;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.expression.Vector;
+import io.surety.operators.expression.Vectors;
+import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Stage;
 import io.surety.storage.HeapSize;
@@ -11,15 +13,21 @@ import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Filters and projects. Only if it reads scalars does it keep its input, to go over it again when they change. */
 final class SelectStep implements Step {
+    /** A row for each one of the input, which counts only where the filter is true. */
+    private record Selected(Rows rows, @Nullable Vector filter) {
+        boolean passes(int index) {
+            return filter == null || filter.isTrue(index);
+        }
+    }
+
     /** The filter, then the columns. */
     private final List<Expression> expressions = new ArrayList<>();
 
@@ -40,35 +48,24 @@ final class SelectStep implements Step {
 
     @Override
     public Changes apply(Changes input, Scalars scalars) {
-        Changes output = new Changes();
-        if (copiesOfInput != null) {
-            rebind(scalars, Integer.MAX_VALUE, output);
-            rowBytes = Math.max(rowBytes, input.rowBytes());
-            for (int index = 0; index < input.size(); index++) {
-                if (copiesOfInput.addTo(input.row(index), input.sign(index)) == -input.sign(index)) {
-                    copiesOfInput.removeInt(input.row(index));
-                }
+        if (copiesOfInput == null) {
+            return select(input);
+        }
+        List<Changes> output = new ArrayList<>();
+        var _ = rebind(scalars, Integer.MAX_VALUE, output::add);
+        rowBytes = Math.max(rowBytes, input.rowBytes());
+        for (int index = 0; index < input.size(); index++) {
+            Row row = input.row(index);
+            if (copiesOfInput.addTo(row, input.sign(index)) == -input.sign(index)) {
+                copiesOfInput.removeInt(row);
             }
         }
-        @Nullable Row[] rows = evaluate(bound, input, 1);
-        for (int index = 0; index < rows.length; index++) {
-            Row row = rows[index];
-            if (row == null) {
-                continue;
-            }
-            // An input row's change often makes no difference to the columns that are selected.
-            if (input.sign(index) < 0 && index + 1 < rows.length && input.sign(index + 1) > 0) {
-                output.replace(row, rows[index + 1]);
-                rows[index + 1] = null;
-            } else {
-                output.add(row, input.sign(index));
-            }
-        }
-        return output;
+        output.add(select(input));
+        return Changes.concat(output);
     }
 
     @Override
-    public int rebind(Scalars scalars, int maxRows, Changes output) {
+    public int rebind(Scalars scalars, int maxRows, Consumer<Changes> output) {
         if (copiesOfInput == null) {
             return 0;
         }
@@ -81,22 +78,29 @@ final class SelectStep implements Step {
             bound = next;
             outdated = copiesOfInput.object2IntEntrySet().fastIterator();
         }
-        Changes some = new Changes();
+        List<Row> some = new ArrayList<>();
         while (some.size() < maxRows && outdated.hasNext()) {
             Object2IntMap.Entry<Row> entry = outdated.next();
             for (int copy = 0; copy < entry.getIntValue(); copy++) {
-                some.add(entry.getKey(), 1);
+                some.add(entry.getKey());
             }
         }
         if (!outdated.hasNext()) {
             outdated = Collections.emptyIterator();
         }
-        @Nullable Row[] before = evaluate(boundBefore, some, -1);
-        @Nullable Row[] after = evaluate(bound, some, 1);
-        for (int index = 0; index < before.length; index++) {
-            output.replace(before[index], after[index]);
+        if (!some.isEmpty()) {
+            Changes all = Changes.of(Rows.from(some), 1);
+            Selected before = evaluate(boundBefore, all, -1);
+            Selected after = evaluate(bound, all, 1);
+            output.accept(Changes.between(before.rows, before::passes, after.rows, after::passes)
+                    .withoutUnchanged());
         }
         return some.size();
+    }
+
+    @Override
+    public boolean keepsRows() {
+        return copiesOfInput != null;
     }
 
     @Override
@@ -107,50 +111,30 @@ final class SelectStep implements Step {
                         + HeapSize.ofHashTable(copiesOfInput.size(), HeapSize.REFERENCE + Integer.BYTES);
     }
 
-    /** Each input row's output, or null if its filter is not true. The filter's failures are counted, times {@code sign}. */
-    private @Nullable Row[] evaluate(List<Expression> by, Changes input, int sign) {
-        @Nullable Row[] rows = new Row[input.size()];
-        if (rows.length == 0) {
-            return rows;
+    private Changes select(Changes input) {
+        if (input.size() == 0) {
+            return input;
         }
-        Map<Expression.Input, Vector> read = new HashMap<>();
-        Evaluator evaluator =
-                new Evaluator(rows.length, wanted -> read.computeIfAbsent(wanted, column -> column(input, column)));
-        Vector[] values = by.stream().map(evaluator::evaluate).toArray(Vector[]::new);
-        for (int index = 0; index < rows.length; index++) {
-            Failure failure = values[0].failure(index);
+        Selected selected = evaluate(bound, input, 1);
+        Changes all = new Changes(selected.rows, input.signs());
+        // An input row's change often makes no difference to the columns that are selected.
+        return (selected.filter == null ? all : all.where(selected::passes)).withoutUnchanged();
+    }
+
+    /** The filter's failures are counted, times {@code sign}. */
+    private Selected evaluate(List<Expression> by, Changes input, int sign) {
+        Evaluator evaluator = new Evaluator(input.size(), wanted -> {
+            Vector column = input.rows().column(wanted.index());
+            return wanted.type().kind() == ColumnType.Kind.VARCHAR ? Vectors.asText(column) : column;
+        });
+        Vector filter = by.getFirst().equals(Expression.Literal.TRUE) ? null : evaluator.evaluate(by.getFirst());
+        for (int index = 0; filter != null && !filter.allValues() && index < input.size(); index++) {
+            Failure failure = filter.failure(index);
             if (failure != null) {
                 failures.add(failure, sign * input.sign(index));
-            } else if (values[0].isTrue(index)) {
-                rows[index] = row(values, index);
             }
         }
-        return rows;
-    }
-
-    private static Row row(Vector[] values, int index) {
-        Row row = new Row(values.length - 1);
-        for (int column = 0; column < row.width(); column++) {
-            row.set(column, values[column + 1], index);
-        }
-        return row;
-    }
-
-    private static Vector column(Changes input, Expression.Input column) {
-        Vector vector = Vector.allocate(column.type(), input.size());
-        for (int index = 0; index < input.size(); index++) {
-            Row row = input.row(index);
-            Failure failure = row.failure(column.index());
-            if (failure != null) {
-                vector.setFailed(index, failure, row.wideSum(column.index()));
-            } else if (row.isNull(column.index())) {
-                vector.setNull(index);
-            } else if (vector.isText()) {
-                vector.texts()[index] = row.text(column.index());
-            } else {
-                vector.numbers()[index] = row.number(column.index());
-            }
-        }
-        return vector;
+        return new Selected(
+                Rows.byColumn(input.size(), by.size() - 1, column -> evaluator.evaluate(by.get(column + 1))), filter);
     }
 }

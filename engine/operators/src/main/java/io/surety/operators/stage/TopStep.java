@@ -48,7 +48,7 @@ final class TopStep implements Step {
         }
         fill(skipped, top.offset(), kept, signs);
         fill(kept, top.limit(), rest, signs);
-        Changes output = new Changes();
+        Changes.Builder output = new Changes.Builder();
         for (int sign : List.of(-1, 1)) {
             signs.forEach((row, net) -> {
                 if (net == sign) {
@@ -56,7 +56,12 @@ final class TopStep implements Step {
                 }
             });
         }
-        return output;
+        return output.build();
+    }
+
+    @Override
+    public boolean keepsRows() {
+        return true;
     }
 
     @Override

@@ -5,9 +5,13 @@ import static io.surety.protocol.ColumnType.BIGINT;
 import io.surety.kernels.WarmUp;
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.index.ValueIndexes;
+import io.surety.operators.rows.RowView;
+import io.surety.operators.rows.Selection;
 import io.surety.platform.Disk;
 import io.surety.platform.host.HostPlatform;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.KeyedPlan;
@@ -32,8 +36,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
@@ -44,8 +50,8 @@ import java.util.function.IntToLongFunction;
  */
 public final class KeyedBenchmark {
     private static final int WINDOW = Integer.getInteger("window", 3600);
-    private static final int TIMED_SLIDES = 600;
-    private static final int CHECKPOINT_AGE = 90;
+    private static final int TIMED_SLIDES = Integer.getInteger("slides", 600);
+    private static final int CHECKPOINT_AGE = Math.min(90, TIMED_SLIDES / 2);
     private static final double HELD_ERROR = Double.parseDouble(System.getProperty("held", "0.001"));
     private static final int LAST = WINDOW + TIMED_SLIDES;
 
@@ -57,6 +63,7 @@ public final class KeyedBenchmark {
     private final long[] heldMedians = new long[LAST + 1];
     private final long[] readingsThrough = new long[LAST + 1];
     private final Median hour = new Median(WINDOW);
+    private final List<byte[]> items = new ArrayList<>();
     private long longestCallNs;
     private int rowsDigest;
 
@@ -241,22 +248,27 @@ public final class KeyedBenchmark {
         long loadNs = load(tasks);
         longestCallNs = 0;
         rowsDigest = 0;
+        items.clear();
+        items.add(tasks.getFirst().wholeRows().encode(Objects.requireNonNull(plan.keyed())));
         long prepareNs = 0;
         List<byte[]> checkpoints = List.of();
         long[] advanceNs = new long[TIMED_SLIDES];
         for (int slide = WINDOW + 1; slide <= LAST; slide++) {
             for (int task = 0; task < tasks.size(); task++) {
                 KeyedOperators operators = tasks.get(task);
+                boolean first = task == 0;
                 byte[] globals = globals(thresholds[task], slide).encode();
                 Span span = new Span(slide - 1, slide, List.of(new Span.Item(slide, globals)));
-                advanceNs[slide - WINDOW - 1] += repeat(() -> digest(operators.advance(span)) < span.through());
+                advanceNs[slide - WINDOW - 1] += repeat(() -> digest(operators.advance(span), first) < span.through());
             }
             if (slide == LAST - CHECKPOINT_AGE) {
                 checkpoints = tasks.stream().map(KeyedOperators::checkpoint).toList();
             }
             prepareNs += prepare(tasks);
         }
-        long heap = usedHeap() - heapBefore;
+        long heap = usedHeap()
+                - heapBefore
+                - items.stream().mapToLong(item -> item.length).sum();
         tasks.forEach(KeyedOperators::close);
         List<KeyedOperators> restarted = start(plan, LAST, thresholds);
         for (int task = 0; task < tasks.size(); task++) {
@@ -265,7 +277,7 @@ public final class KeyedBenchmark {
         long restoreNs = load(restarted);
         restarted.forEach(KeyedOperators::close);
         Arrays.sort(advanceNs);
-        return "restore %d ms; load %.2f ns; slide %.1f ns; globals to rows p50 %.2f ms, p99 %.1f, max %.1f; longest call %.1f ms; %d MB; rows %08x"
+        return "restore %d ms; load %.2f ns; slide %.1f ns; globals to rows p50 %.2f ms, p99 %.1f, max %.1f; longest call %.1f ms; %d MB; rows %08x; %s"
                 .formatted(
                         restoreNs / 1_000_000,
                         (double) loadNs / readingsThrough[WINDOW],
@@ -276,7 +288,41 @@ public final class KeyedBenchmark {
                         advanceNs[TIMED_SLIDES - 1] / 1e6,
                         longestCallNs / 1e6,
                         heap >> 20,
-                        rowsDigest);
+                        rowsDigest,
+                        timeView(plan, globals(thresholds[0], LAST)));
+    }
+
+    /** From each item of the first task to a subscriber's line of changes. */
+    private String timeView(QueryPlan plan, Globals globals) {
+        long heapBefore = usedHeap();
+        RowView view = new RowView(plan, HashRange.ALL);
+        Selection rows = view.select(List.of(), null);
+        long[] lineBytes = {0};
+        long[] ns = items.stream()
+                .mapToLong(item -> repeat(() -> {
+                    view.apply(0, item);
+                    var _ = view.settle(LAST, globals, null);
+                    view.publish();
+                    ByteWriter line = new ByteWriter();
+                    rows.writeChanges(null, List.of(), line);
+                    lineBytes[0] += line.size();
+                    return false;
+                }))
+                .toArray();
+        long heap = usedHeap() - heapBefore;
+        long allNs = repeat(() -> {
+            rows.writeAll(new ByteWriter());
+            return false;
+        });
+        Arrays.sort(ns, 1, ns.length);
+        return "view: first %.1f ms, p50 %.2f, max %.1f, all rows %.1f; %d kB a line; %d MB"
+                .formatted(
+                        ns[0] / 1e6,
+                        ns[ns.length / 2] / 1e6,
+                        ns[ns.length - 1] / 1e6,
+                        allNs / 1e6,
+                        (lineBytes[0] / ns.length) >> 10,
+                        heap >> 20);
     }
 
     private List<KeyedOperators> start(QueryPlan plan, int slide, IntToLongFunction[] thresholds) {
@@ -295,8 +341,11 @@ public final class KeyedBenchmark {
     }
 
     /** Lets two builds' rows be compared. Returns the slide that they reach. */
-    private long digest(Span changes) {
+    private long digest(Span changes, boolean keep) {
         changes.items().forEach(item -> rowsDigest = 31 * rowsDigest + Arrays.hashCode(item.value()));
+        if (keep) {
+            changes.items().forEach(item -> items.add(item.value()));
+        }
         return changes.through();
     }
 

@@ -88,18 +88,21 @@ public final class RowsBenchmark {
     }
 
     private double[] slide(long windowEnd, int changed, LongUnaryOperator value) {
-        Changes[] changes = new Changes[PARTITIONS];
-        Arrays.setAll(changes, _ -> new Changes());
+        Changes.Builder[] builders = new Changes.Builder[PARTITIONS];
+        Arrays.setAll(builders, _ -> new Changes.Builder());
         for (int index = 0; index < changed; index++) {
             int plug = changed == PLUGS ? index : random.nextInt(PLUGS);
             Row row = new Row(3).set(0, plug % HOMES).set(1, plug).set(2, value.applyAsLong(windowEnd));
-            changes[plug % PARTITIONS].replace(plugs[plug], row);
+            builders[plug % PARTITIONS].replace(plugs[plug], row);
             plugs[plug] = row;
         }
+        Changes[] changes = Arrays.stream(builders).map(Changes.Builder::build).toArray(Changes[]::new);
+        Scalars scalars = new Scalars(windowEnd, globals.values());
         long start = System.nanoTime();
         byte[][] items = new byte[PARTITIONS][];
         for (int partition = 0; partition < PARTITIONS; partition++) {
-            partitions.get(partition).apply(0, changes[partition], new Scalars(windowEnd, globals.values()));
+            partitions.get(partition).apply(0, changes[partition], scalars);
+            var _ = partitions.get(partition).flush(scalars, new Slice(Long.MAX_VALUE));
             byte[] item = partitions.get(partition).take(_ -> null);
             items[partition] = windowEnd == 0 ? partitions.get(partition).base(new Slice(Long.MAX_VALUE)) : item;
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.operators.expression.Failure;
 import io.surety.operators.stage.Row;
+import io.surety.operators.stage.Rows;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.HashRange;
 import io.surety.query.plan.KeyedPlan;
@@ -44,7 +45,10 @@ class ItemShareTest {
                 RowChanges cut = RowChanges.decode(plan, cutter.cut(item.encode(plan)));
 
                 List<RowChanges.Delta> wanted = IntStream.range(0, feeds.size())
-                        .mapToObj(feed -> where(item.feeds().get(feed), RowKeys.within(feeds.get(feed), share)))
+                        .mapToObj(feed -> where(
+                                item.feeds().get(feed),
+                                row -> !RowKeys.within(feeds.get(feed), share, Rows.from(List.of(row)))
+                                        .isEmpty()))
                         .toList();
                 assertThat(cut.encode(plan))
                         .as("seed %d", seed)

@@ -40,7 +40,7 @@ class PipelineTest {
         assertThat(slices).isBetween(15, 25);
         assertThat(output)
                 .isEqualTo(Set.copyOf(LongStream.range(5001, 10_000).boxed().toList()));
-        assertThat(pipeline.apply(new Changes(), between(5000, 10_000)).size()).isZero();
+        assertThat(pipeline.apply(Changes.NONE, between(5000, 10_000)).size()).isZero();
     }
 
     @Test
@@ -53,9 +53,9 @@ class PipelineTest {
     }
 
     private void load(int rows, Scalars scalars) {
-        Changes all = new Changes();
+        Changes.Builder all = new Changes.Builder();
         LongStream.range(0, rows).forEach(number -> all.add(new Row(1).set(0, number), 1));
-        take(pipeline.apply(all, scalars));
+        take(pipeline.apply(all.build(), scalars));
     }
 
     private void take(Changes changes) {

@@ -25,10 +25,10 @@ class TopStepTest {
         NavigableSet<Long> all = new TreeSet<>();
         RandomGenerator random = new SplittableRandom(1);
         for (int round = 0; round < 2_000; round++) {
-            Changes input = new Changes();
+            Changes.Builder input = new Changes.Builder();
             random.longs(random.nextInt(25), 0, 30)
                     .forEach(value -> input.add(new Row(1).set(0, value), toggle(all, value)));
-            take(step, input);
+            take(step, input.build());
 
             assertThat(shown)
                     .containsExactlyElementsOf(
@@ -42,9 +42,9 @@ class TopStepTest {
     void aChangeCostsNoPassOverTheRowsThatAreKept() {
         TopStep step = stepOf(0, 100_000);
         for (long value = 200_000; value > 0; value--) {
-            Changes input = new Changes();
+            Changes.Builder input = new Changes.Builder();
             input.add(new Row(1).set(0, value), 1);
-            take(step, input);
+            take(step, input.build());
         }
 
         assertThat(shown).hasSize(100_000).endsWith(100_000L);

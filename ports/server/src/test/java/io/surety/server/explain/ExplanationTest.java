@@ -99,7 +99,7 @@ class ExplanationTest {
         Manifest voltline = ManifestCompiler.compile(example("voltline"), NOTHING);
         assertThat(explain("plug_medians", example("plug-medians"), voltline).state())
                 .anyMatch(line -> line.contains(
-                        "190 MB of heap for each 100000, and 2.2 GB for their values, or 630 kB for each group"));
+                        "170 MB of heap for each 100000, and 2.2 GB for their values, or 630 kB for each group"));
     }
 
     @Test
@@ -125,7 +125,7 @@ class ExplanationTest {
                 .anyMatch(line -> line.contains("if values never repeat: up to 4.3 GB of heap"));
         assertThat(explain("loads", manifest, NOTHING).state())
                 .anyMatch(line -> line.contains("EACH DISTINCT VALUE"))
-                .anyMatch(line -> line.contains("if values never repeat: up to 78 GB of heap"));
+                .anyMatch(line -> line.contains("if values never repeat: up to 19 GB of heap"));
     }
 
     @Test
@@ -133,7 +133,8 @@ class ExplanationTest {
         assertThat(explain("outliers_24h", example("voltline"), NOTHING).state())
                 .anyMatch(line -> line.startsWith("for each of 5 replicas (only 3 compute"))
                 .anyMatch(line -> line.contains("of counts: 9 GB of disk"))
-                .anyMatch(line -> line.contains("1.6 MB of heap for each 100000, and 25 MB for each 100000 that those"))
+                .anyMatch(
+                        line -> line.contains("800 kB of heap for each 100000, and 6.3 MB for each 100000 that those"))
                 .anyMatch(line -> line.contains("1h of readings: 3.5 GB of disk"));
     }
 }

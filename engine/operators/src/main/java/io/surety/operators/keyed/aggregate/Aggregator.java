@@ -1,5 +1,6 @@
 package io.surety.operators.keyed.aggregate;
 
+import io.surety.operators.expression.Vector;
 import io.surety.query.plan.WindowAggregate;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,26 @@ public interface Aggregator extends Accumulator {
 
     default void remove(int group, long value, long copies) {
         add(group, value, -copies);
+    }
+
+    /** Adds so many copies of a cell that has a value, or removes them if {@code sign} is -1. */
+    default void change(int group, Vector values, int row, int sign, long copies) {
+        if (values.isText()) {
+            add(group, values.texts()[row], sign * copies);
+        } else if (sign > 0) {
+            add(group, values.numbers()[row], copies);
+        } else {
+            remove(group, values.numbers()[row], copies);
+        }
+    }
+
+    /** The same for one copy of each cell, in order. None has failed, and nulls are left out. */
+    default void change(int[] groups, Vector values, byte[] signs) {
+        for (int row = 0; row < groups.length; row++) {
+            if (values.hasValue(row)) {
+                change(groups[row], values, row, signs[row], 1);
+            }
+        }
     }
 
     /** One of the {@link WindowAggregate.Kind#parts} of a group's state, counted from 0. */

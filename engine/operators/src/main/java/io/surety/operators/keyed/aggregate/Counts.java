@@ -1,5 +1,6 @@
 package io.surety.operators.keyed.aggregate;
 
+import io.surety.operators.expression.Vector;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
@@ -37,6 +38,14 @@ public final class Counts implements Aggregator, Restorable {
     @Override
     public void add(int group, String text, long copies) {
         counts[group] += copies;
+    }
+
+    @Override
+    public void change(int[] groups, Vector values, byte[] signs) {
+        for (int row = 0; row < groups.length; row++) {
+            // No processor could foresee which rows a FILTER has made null.
+            counts[groups[row]] += signs[row] & ((values.state(row) - 1) >> 31);
+        }
     }
 
     @Override

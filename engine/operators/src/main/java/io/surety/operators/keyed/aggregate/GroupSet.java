@@ -1,16 +1,16 @@
 package io.surety.operators.keyed.aggregate;
 
+import io.surety.storage.HeapSize;
 import java.util.Arrays;
 
 /** Groups that need another look. It may hold more than were added, where looking at all is cheaper than tracking. */
 public final class GroupSet {
-    public static final int BYTES_PER_GROUP = 1 + Integer.BYTES;
+    public static final int END = Integer.MAX_VALUE;
 
     /** Tracking a reading costs about as much as looking at this many groups. */
     private static final int GROUPS_PER_READING = 4;
 
-    private boolean[] member = new boolean[0];
-    private int[] members = new int[0];
+    private long[] words = {};
     private int tracked;
     private int groupLimit;
     private boolean everything;
@@ -18,16 +18,18 @@ public final class GroupSet {
     public void grow(int newGroupLimit) {
         if (newGroupLimit > groupLimit) {
             groupLimit = newGroupLimit;
-            member = Arrays.copyOf(member, groupLimit);
-            members = Arrays.copyOf(members, groupLimit);
+            words = Arrays.copyOf(words, Math.ceilDiv(groupLimit, Long.SIZE));
         }
     }
 
     public void add(int group) {
-        if (!everything && !member[group]) {
-            member[group] = true;
-            members[tracked++] = group;
-        }
+        addWord(group >>> 6, 1L << group);
+    }
+
+    /** Adds the marked ones of 64 groups. */
+    public void addWord(int word, long marks) {
+        tracked += Long.bitCount(marks & ~words[word]);
+        words[word] |= marks;
     }
 
     /** Gives up tracking if so many more would make that dearer than looking at all. */
@@ -44,26 +46,41 @@ public final class GroupSet {
 
     public void addAll(GroupSet other) {
         everything |= other.everything;
-        addAll(other.members, other.tracked);
+        for (int word = 0; !everything && other.tracked > 0 && word < other.words.length; word++) {
+            addWord(word, other.words[word]);
+        }
     }
 
     public void addEverything() {
         everything = true;
     }
 
-    public int size() {
-        return everything ? groupLimit : tracked;
+    public boolean hasEverything() {
+        return everything;
     }
 
-    public int get(int index) {
-        return everything ? index : members[index];
+    /** The lowest of its groups from this one on, or {@link #END}. */
+    public int next(int from) {
+        if (from >= groupLimit || (!everything && tracked == 0)) {
+            return END;
+        }
+        int word = from >>> 6;
+        long marks = (everything ? -1 : words[word]) & (-1L << from);
+        while (marks == 0 && ++word < words.length) {
+            marks = words[word];
+        }
+        return marks == 0 ? END : word * Long.SIZE + Long.numberOfTrailingZeros(marks);
     }
 
     public void clear() {
-        for (int i = 0; i < tracked; i++) {
-            member[members[i]] = false;
+        if (tracked > 0) {
+            Arrays.fill(words, 0);
         }
         tracked = 0;
         everything = false;
+    }
+
+    public long heapBytes() {
+        return HeapSize.of(words);
     }
 }

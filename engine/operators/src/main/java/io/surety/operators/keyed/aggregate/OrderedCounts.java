@@ -120,11 +120,11 @@ public final class OrderedCounts implements Copyable {
 
     @Override
     public boolean catchUp(Slice slice) {
-        for (; nextToUpdate < deferred.size(); nextToUpdate++) {
+        for (; (nextToUpdate = deferred.next(nextToUpdate)) != GroupSet.END; nextToUpdate++) {
             if (slice.isOver()) {
                 return false;
             }
-            int group = deferred.get(nextToUpdate);
+            int group = nextToUpdate;
             for (int i = 0; group % FETCHED_GROUPS == 0 && i < quantiles.length; i++) {
                 quantiles[i].fetch(group, FETCHED_GROUPS);
             }
@@ -158,14 +158,17 @@ public final class OrderedCounts implements Copyable {
     private static int bytesAtWidth(int width, int quantileCount) {
         return STRIDE * Long.BYTES
                 + 2
-                + 2 * GroupSet.BYTES_PER_GROUP
                 + GroupValues.bytesPerGroup(width)
                 + QuantileBands.bytesPerGroup(width) * quantileCount;
     }
 
     @Override
     public long growingBytes() {
-        return values.growingBytes() + HeapSize.of(pendingGroups) + HeapSize.of(pendingValues);
+        return values.growingBytes()
+                + deferred.heapBytes()
+                + modified.heapBytes()
+                + HeapSize.of(pendingGroups)
+                + HeapSize.of(pendingValues);
     }
 
     private void enqueue(GroupedValues readings, int direction) {

@@ -1,7 +1,7 @@
 package io.surety.operators.keyed.group;
 
-import io.surety.operators.stage.Row;
-import io.surety.operators.stage.RowMap;
+import io.surety.operators.stage.KeyNumbers;
+import io.surety.operators.stage.Rows;
 import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,13 +10,13 @@ import java.util.function.IntPredicate;
 
 /** Dense numbers for group keys. A number is reused once nothing holds it and it has been reclaimed. */
 final class GroupNumbers {
-    private final RowMap keys;
+    private final KeyNumbers keys;
     private final LongArrayList holders = new LongArrayList();
     private final IntArrayList released = new IntArrayList();
     private final BitSet isReleased = new BitSet();
 
     GroupNumbers(int keyCount) {
-        keys = new RowMap(keyCount);
+        keys = new KeyNumbers(keyCount);
     }
 
     void copyFrom(GroupNumbers other) {
@@ -26,13 +26,13 @@ final class GroupNumbers {
         isReleased.or(other.isReleased);
     }
 
-    /** A key's number, which is new if it had none. */
-    int numberOf(Row key) {
-        int number = keys.numberOfKey(key);
-        if (number == holders.size()) {
+    /** Each key's number, which is new if it had none. */
+    int[] numbersOf(Rows some) {
+        int[] numbers = keys.numbersOf(some);
+        while (holders.size() < keys.limit()) {
             holders.add(0);
         }
-        return number;
+        return numbers;
     }
 
     void hold(int number, int delta) {
@@ -48,8 +48,8 @@ final class GroupNumbers {
         return keys.limit();
     }
 
-    Row newRow(int number, int width) {
-        return keys.key(number, width);
+    Rows keysOf(int[] numbers, int count) {
+        return keys.keysOf(numbers, count);
     }
 
     long heapBytes() {

@@ -1,7 +1,7 @@
 package io.surety.operators.keyed.group;
 
 import io.surety.operators.expression.Vector;
-import io.surety.operators.stage.Row;
+import io.surety.operators.stage.Rows;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.storage.block.BlockSource;
 import io.surety.storage.block.Tiles;
@@ -35,8 +35,8 @@ public sealed interface Grouping permits WholeKeyGrouping, PartKeyGrouping, Valu
     /** Every group is below this. */
     int groupLimit();
 
-    /** A new row of {@code width} columns that starts with those of a group that has readings. */
-    Row newRow(int group, int width);
+    /** The columns that are grouped by, for the first {@code count} of some groups. They must not have been reclaimed. */
+    Rows keysOf(int[] groups, int count);
 
     /** Takes the groups of another of the same plan, with their numbers. This one must be new. */
     default void copyFrom(Grouping other) {}

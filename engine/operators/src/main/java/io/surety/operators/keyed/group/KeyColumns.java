@@ -1,9 +1,11 @@
 package io.surety.operators.keyed.group;
 
-import io.surety.operators.stage.Row;
+import io.surety.operators.expression.Vector;
+import io.surety.operators.stage.Rows;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.block.BlockSource;
+import io.surety.storage.block.KeyTable;
 import java.util.List;
 
 /** The key columns that are grouped by. */
@@ -31,16 +33,18 @@ final class KeyColumns {
         return blocks.keys().idLimit();
     }
 
-    /** A new row of {@code width} columns that starts with these. */
-    Row newRow(int keyId, int width) {
-        Row row = new Row(width);
-        for (int i = 0; i < positions.length; i++) {
-            if (isText[i]) {
-                row.set(i, blocks.keys().stringPart(keyId, positions[i]));
-            } else {
-                row.set(i, blocks.keys().longPart(keyId, positions[i]));
+    /** These columns of the first {@code count} of some keys. */
+    Rows keysOf(int[] ids, int count) {
+        KeyTable keys = blocks.keys();
+        return Rows.byColumn(count, positions.length, column -> {
+            Vector cells = Vector.allocate(isText[column] ? ColumnType.VARCHAR : ColumnType.BIGINT, count);
+            for (int i = 0; isText[column] && i < count; i++) {
+                cells.texts()[i] = keys.stringPart(ids[i], positions[column]);
             }
-        }
-        return row;
+            for (int i = 0; !isText[column] && i < count; i++) {
+                cells.numbers()[i] = keys.longPart(ids[i], positions[column]);
+            }
+            return cells;
+        });
     }
 }

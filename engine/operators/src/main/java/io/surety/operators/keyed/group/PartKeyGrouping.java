@@ -1,7 +1,7 @@
 package io.surety.operators.keyed.group;
 
 import io.surety.operators.expression.Vector;
-import io.surety.operators.stage.Row;
+import io.surety.operators.stage.Rows;
 import io.surety.storage.HeapSize;
 import io.surety.storage.block.Tiles;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -28,17 +28,27 @@ final class PartKeyGrouping implements Grouping {
         readingsOfId = LongArrays.grow(readingsOfId, columns.idLimit());
         groups = IntArrays.grow(groups, tile.size(), 0);
         int[] ids = tile.keyIds();
-        for (int i = 0, size = tile.size(); i < size; i++) {
+        int size = tile.size();
+        int entering = 0;
+        for (int i = 0; i < size; i++) {
             int id = ids[i];
             long before = readingsOfId[id];
             readingsOfId[id] = before + delta;
             if (before == 0) {
-                groupOfId[id] = numbers.numberOf(columns.newRow(id, columns.count()));
-                numbers.hold(groupOfId[id], 1);
+                groups[entering++] = id;
             } else if (before + delta == 0) {
                 numbers.hold(groupOfId[id], -1);
             }
-            groups[i] = groupOfId[id];
+        }
+        if (entering > 0) {
+            int[] found = numbers.numbersOf(columns.keysOf(groups, entering));
+            for (int i = 0; i < entering; i++) {
+                groupOfId[groups[i]] = found[i];
+                numbers.hold(found[i], 1);
+            }
+        }
+        for (int i = 0; i < size; i++) {
+            groups[i] = groupOfId[ids[i]];
         }
         return groups;
     }
@@ -56,8 +66,8 @@ final class PartKeyGrouping implements Grouping {
     }
 
     @Override
-    public Row newRow(int group, int width) {
-        return numbers.newRow(group, width);
+    public Rows keysOf(int[] some, int count) {
+        return numbers.keysOf(some, count);
     }
 
     @Override

@@ -1,10 +1,8 @@
 package io.surety.operators.keyed.group;
 
 import io.surety.operators.expression.Vector;
-import io.surety.operators.stage.Row;
-import io.surety.storage.HeapSize;
+import io.surety.operators.stage.Rows;
 import io.surety.storage.block.Tiles;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -12,7 +10,6 @@ import java.util.function.IntPredicate;
 final class ValueGrouping implements Grouping {
     private final KeyColumns columns;
     private final GroupNumbers numbers;
-    private int[] groups = new int[0];
 
     ValueGrouping(KeyColumns columns, int valueCount) {
         this.columns = columns;
@@ -21,20 +18,11 @@ final class ValueGrouping implements Grouping {
 
     @Override
     public int[] groupsOf(Tiles tile, List<Vector> values, int delta) {
-        groups = IntArrays.grow(groups, tile.size(), 0);
-        int[] ids = tile.keyIds();
-        for (int i = 0; i < tile.size(); i++) {
-            Row key = columns.newRow(ids[i], columns.count() + values.size());
-            for (int part = 0; part < values.size(); part++) {
-                // A value that failed is grouped with the nulls. The window counts it, and marks that group's row.
-                if (values.get(part).hasValue(i)) {
-                    key.set(columns.count() + part, values.get(part), i);
-                } else {
-                    key.setNull(columns.count() + part);
-                }
-            }
-            groups[i] = numbers.numberOf(key);
-            numbers.hold(groups[i], delta);
+        Rows ofValues = Rows.byColumn(tile.size(), values.size(), part -> withoutFailures(values.get(part)));
+        int[] groups =
+                numbers.numbersOf(columns.keysOf(tile.keyIds(), tile.size()).beside(ofValues));
+        for (int group : groups) {
+            numbers.hold(group, delta);
         }
         return groups;
     }
@@ -50,8 +38,8 @@ final class ValueGrouping implements Grouping {
     }
 
     @Override
-    public Row newRow(int group, int width) {
-        return numbers.newRow(group, width);
+    public Rows keysOf(int[] some, int count) {
+        return numbers.keysOf(some, count);
     }
 
     @Override
@@ -61,11 +49,27 @@ final class ValueGrouping implements Grouping {
 
     @Override
     public long heapBytes() {
-        return numbers.heapBytes() + HeapSize.of(groups);
+        return numbers.heapBytes();
     }
 
     @Override
     public void reclaim(IntPredicate kept) {
         numbers.reclaim(kept);
+    }
+
+    /** A value that failed is grouped with the nulls. The window counts it, and marks that group's row. */
+    private static Vector withoutFailures(Vector values) {
+        if (!values.hasFailure()) {
+            return values;
+        }
+        Vector sound = Vector.of(new long[values.size()], values.size());
+        for (int i = 0; i < values.size(); i++) {
+            if (values.hasValue(i)) {
+                sound.set(i, Vector.VALUE, values.numberAt(i), values.textAt(i));
+            } else {
+                sound.setNull(i);
+            }
+        }
+        return sound;
     }
 }

@@ -1,7 +1,7 @@
 package io.surety.operators.keyed.group;
 
 import io.surety.operators.expression.Vector;
-import io.surety.operators.stage.Row;
+import io.surety.operators.stage.Rows;
 import io.surety.storage.block.Tiles;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +22,8 @@ record WholeKeyGrouping(KeyColumns columns) implements Grouping {
     }
 
     @Override
-    public Row newRow(int group, int width) {
-        return columns.newRow(group, width);
+    public Rows keysOf(int[] some, int count) {
+        return columns.keysOf(some, count);
     }
 
     @Override

@@ -109,8 +109,9 @@ final class Sides {
     }
 
     private void set(int word, long newPresent, long newAbove, GroupSet changed) {
-        for (long bits = (newPresent ^ present[word]) | (newAbove ^ above[word]); bits != 0; bits &= bits - 1) {
-            changed.add(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
+        long differing = (newPresent ^ present[word]) | (newAbove ^ above[word]);
+        if (differing != 0) {
+            changed.addWord(word, differing);
         }
         present[word] = newPresent;
         above[word] = newAbove;

@@ -1,0 +1,204 @@
+package io.surety.operators.rows;
+
+import io.surety.operators.expression.Vector;
+import io.surety.operators.expression.Vectors;
+import io.surety.operators.stage.Rows;
+import io.surety.storage.HeapSize;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A few neighbouring rows of {@link SortedRows}, packed, with little room to spare. Each is at a slot, counted from 0. */
+final class RowPage {
+    static final int MOST_ROWS = 128;
+
+    private static final int OBJECT_BYTES = 40;
+    private static final int SPARE_ROWS = 8;
+
+    private RowLayout layout;
+    private int capacity;
+    private int size;
+    private byte[] numbers;
+    // Both by slot and then column, and null until a cell needs them.
+    private byte @Nullable [] states;
+    private @Nullable String @Nullable [] texts;
+
+    RowPage(RowLayout layout, int capacity) {
+        this.layout = layout;
+        this.capacity = capacity;
+        numbers = new byte[capacity * layout.rowBytes() + RowLayout.PADDING];
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Without the texts themselves. */
+    long heapBytes() {
+        return OBJECT_BYTES
+                + HeapSize.of(numbers)
+                + HeapSize.of(states)
+                + (texts == null ? 0 : HeapSize.ofArray(texts.length, HeapSize.REFERENCE));
+    }
+
+    /** As a slot's first {@code count} columns compare with a row's. */
+    int compare(int slot, Rows rows, int row, int count) {
+        for (int column = 0; column < count; column++) {
+            Vector cells = rows.column(column);
+            long number = layout.get(numbers, slot, column);
+            int order = isPlain() && cells.isPlain()
+                    ? Long.compare(number, cells.numbers()[row])
+                    : Vectors.compare(stateAt(slot, column), number, textAt(slot, column), cells, row);
+            if (order != 0) {
+                return order;
+            }
+        }
+        return 0;
+    }
+
+    /** Copies a slot into a row of blank rows. */
+    void read(int slot, Rows into, int row) {
+        for (int column = 0; column < into.width(); column++) {
+            long number = layout.get(numbers, slot, column);
+            if (isPlain()) {
+                into.column(column).numbers()[row] = number;
+            } else {
+                into.column(column).set(row, stateAt(slot, column), number, textAt(slot, column));
+            }
+        }
+    }
+
+    Rows read(int from, int to) {
+        Rows rows = Rows.blank(to - from, layout.width());
+        for (int slot = from; slot < to; slot++) {
+            read(slot, rows, slot - from);
+        }
+        return rows;
+    }
+
+    /** Puts a row that fits its layout in a slot's place, and says whether the two differed. */
+    boolean write(int slot, Rows rows, int row) {
+        if (!isPlain() || !rows.arePlain(layout.width())) {
+            return writeCells(slot, rows, row);
+        }
+        boolean differed = false;
+        for (int column = 0; column < layout.width(); column++) {
+            long number = rows.column(column).numbers()[row];
+            if (layout.get(numbers, slot, column) != number) {
+                layout.set(numbers, slot, column, number);
+                differed = true;
+            }
+        }
+        return differed;
+    }
+
+    /** A row that changes takes all of the new one's texts, so that tables which hold the same row share them. */
+    private boolean writeCells(int slot, Rows rows, int row) {
+        if (compare(slot, rows, row, layout.width()) == 0) {
+            return false;
+        }
+        for (int column = 0; column < layout.width(); column++) {
+            Vector cells = rows.column(column);
+            int cell = slot * layout.width() + column;
+            layout.set(numbers, slot, column, cells.numberAt(row));
+            if (states != null || !cells.hasValue(row)) {
+                states = states == null ? new byte[capacity * layout.width()] : states;
+                states[cell] = cells.state(row);
+            }
+            String text = cells.textAt(row);
+            if (texts != null || text != null) {
+                texts = texts == null ? new String[capacity * layout.width()] : texts;
+                texts[cell] = text;
+            }
+        }
+        return true;
+    }
+
+    /** It must have fewer than the most rows. */
+    void insert(int slot, Rows rows, int row) {
+        if (size == capacity) {
+            resize(Math.min(MOST_ROWS, size + SPARE_ROWS));
+        }
+        if (slot < size) {
+            copy(slot, this, slot + 1, size - slot);
+        }
+        size++;
+        var _ = write(slot, rows, row);
+    }
+
+    void remove(int slot) {
+        copy(slot + 1, this, slot, --size - slot);
+        for (int column = 0; texts != null && column < layout.width(); column++) {
+            texts[size * layout.width() + column] = null;
+        }
+        if (capacity - size > 2 * SPARE_ROWS) {
+            resize(size + SPARE_ROWS);
+        }
+    }
+
+    /** Moves the rows from a slot on to a new page. */
+    RowPage split(int slot) {
+        RowPage rest = new RowPage(layout, size - slot + SPARE_ROWS);
+        copy(slot, rest, 0, size - slot);
+        rest.size = size - slot;
+        size = slot;
+        resize(size + SPARE_ROWS);
+        return rest;
+    }
+
+    boolean has(RowLayout wanted) {
+        return layout.equals(wanted);
+    }
+
+    void widen(RowLayout wider) {
+        byte[] repacked = new byte[capacity * wider.rowBytes() + RowLayout.PADDING];
+        for (int slot = 0; slot < size; slot++) {
+            for (int column = 0; column < layout.width(); column++) {
+                wider.set(repacked, slot, column, layout.get(numbers, slot, column));
+            }
+        }
+        numbers = repacked;
+        layout = wider;
+    }
+
+    /** Gives up the room that it has to spare. */
+    void trim() {
+        if (capacity > size + SPARE_ROWS) {
+            resize(size);
+        }
+    }
+
+    private void resize(int newCapacity) {
+        RowPage resized = new RowPage(layout, newCapacity);
+        copy(0, resized, 0, size);
+        capacity = newCapacity;
+        numbers = resized.numbers;
+        states = resized.states;
+        texts = resized.texts;
+    }
+
+    private void copy(int from, RowPage target, int to, int count) {
+        int width = layout.width();
+        int rowBytes = layout.rowBytes();
+        System.arraycopy(numbers, from * rowBytes, target.numbers, to * rowBytes, count * rowBytes);
+        if (states != null) {
+            target.states = Objects.requireNonNullElseGet(target.states, () -> new byte[target.capacity * width]);
+            System.arraycopy(states, from * width, target.states, to * width, count * width);
+        }
+        if (texts != null) {
+            target.texts = target.texts == null ? new String[target.capacity * width] : target.texts;
+            System.arraycopy(texts, from * width, target.texts, to * width, count * width);
+        }
+    }
+
+    private boolean isPlain() {
+        return states == null && texts == null;
+    }
+
+    private byte stateAt(int slot, int column) {
+        return states == null ? Vector.VALUE : states[slot * layout.width() + column];
+    }
+
+    private @Nullable String textAt(int slot, int column) {
+        return texts == null ? null : texts[slot * layout.width() + column];
+    }
+}
