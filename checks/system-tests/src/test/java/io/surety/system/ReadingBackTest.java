@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.bench.Site;
+import io.surety.client.Query;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -69,6 +70,7 @@ class ReadingBackTest {
             asLines();
             asFiles();
             asTables();
+            asQueries();
         }
     }
 
@@ -125,6 +127,35 @@ class ReadingBackTest {
         assertThatThrownBy(() -> ask(node, "select * from s")).hasMessageContaining("needs a start");
     }
 
+    private void asQueries() throws Exception {
+        String sql =
+                "SELECT MAX(\"load\") AS most\nFROM TUMBLE(TABLE s, DESCRIPTOR(ts), INTERVAL '1' SECOND)\nWHERE meter <> 'a\\\\' GROUP BY window_end";
+        List<String> arguments =
+                List.of("query", sql, "--from", "1800000001", "--until", "1800000003", "--format", "csv");
+        assertThat(run(arguments).lines())
+                .containsExactly(
+                        "window_end,most,level,rank_error,coverage,doubts,gap",
+                        "1800000001,999999999999999.999,exact,0,1,,",
+                        "1800000002,1.234,exact,0,1,,");
+        assertThatThrownBy(() -> Query.of(site.api().urls(), sql, 1_800_000_001, 1_800_000_099)
+                        .next())
+                .hasMessageContaining("still open");
+        assertThatThrownBy(() -> Query.of(site.api().urls(), sql.replace("MAX", "MOST"), 1, 2)
+                        .next())
+                .hasMessageContaining("line 1, column 8");
+        assertThatThrownBy(() -> site.api().post("/v1/query", "application/json", "{\"sql\": \"\", \"from\": 1.5}"))
+                .hasMessageContaining("from must be a window_end");
+
+        // More are dropped than may run at once, so each must have been freed.
+        for (int dropped = 0; dropped < 6; dropped++) {
+            try (Query query = Query.of(site.api().urls(), sql, 1_800_000_002, 1_800_000_005)) {
+                assertThat(query.next())
+                        .hasValueSatisfying(line -> assertThat(line).contains("\"rows\":[[1.234]]"));
+            }
+        }
+        assertThat(site.api().get("/v1/manifest")).doesNotContain("most");
+    }
+
     private String send(String stream, String type, String body) throws InterruptedException {
         return site.api().post("/v1/streams/" + stream + "/readings", type, body);
     }
@@ -141,9 +172,14 @@ class ReadingBackTest {
     }
 
     private String run(String arguments) throws IOException {
-        Process command = RealCluster.surety(
-                        dir, arguments + " --url " + String.join(",", site.api().urls()))
-                .start();
-        return new String(command.getInputStream().readAllBytes(), UTF_8);
+        return run(List.of(arguments.split(" ", -1)));
+    }
+
+    private String run(List<String> arguments) throws IOException {
+        ProcessBuilder command = RealCluster.surety(
+                dir,
+                arguments.getFirst() + " --url " + String.join(",", site.api().urls()));
+        command.command().addAll(arguments.subList(1, arguments.size()));
+        return new String(command.start().getInputStream().readAllBytes(), UTF_8);
     }
 }

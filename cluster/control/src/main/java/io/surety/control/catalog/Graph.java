@@ -69,7 +69,11 @@ public record Graph(ClusterMap map) {
     /** The tasks that are made from something, inner ones included. */
     public List<TaskEntry> readersOf(Source node) {
         return map.tasks().stream()
-                .filter(task -> upstreamOf(Source.task(task.name())).contains(node))
+                .filter(task -> node.equals(Source.stream(task.definition().stream()))
+                        || (map.stream(task.streamId())
+                                        .filter(StreamEntry::derived)
+                                        .isPresent()
+                                && upstreamOf(Source.task(task.name())).contains(node)))
                 .toList();
     }
 

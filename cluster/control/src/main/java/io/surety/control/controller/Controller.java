@@ -53,6 +53,9 @@ public final class Controller {
     /** Longer than a restart, after which a replica has its checkpoints, and a promoted one would have none. */
     private static final long PROMOTE_AFTER_MS = 30_000;
 
+    /** Its globals, its results, and a few ranges or partitions. */
+    private static final int FEEDS_A_TASK = 8;
+
     private final Links links;
     private final ControlReplica replica;
     private final ControlReplica.TaskRoots roots;
@@ -168,14 +171,16 @@ public final class Controller {
                     replica.state().version()));
         }
         List<Applied> applied = new ArrayList<>();
-        return commitOrRefuse(order.request(), draft -> {
-                    if (CatalogEdits.redefines(draft.map(), order.manifest())) {
-                        redefinedAt = replica.state().version() + 1;
-                    }
-                    List<String> cuts = cutsOf(draft, order);
-                    return () -> applied.add(
-                            UserEdits.apply(draft, order.manifest(), cuts, order.giveUp(), order.request()));
-                })
+        Edits.Change change = draft -> {
+            if (CatalogEdits.redefines(draft.map(), order.manifest())) {
+                redefinedAt = replica.state().version() + 1;
+            }
+            List<String> cuts = cutsOf(draft, order);
+            return () -> applied.add(UserEdits.apply(draft, order.manifest(), cuts, order.giveUp(), order.request()));
+        };
+        return commitOrRefuse(
+                        order.request(),
+                        change.growingBy(FEEDS_A_TASK * order.manifest().tasks().size()))
                 .thenApply(version -> new ControlCalls.Outcome(applied.getFirst(), version));
     }
 

@@ -33,6 +33,26 @@ final class Edits {
     interface Change {
         Runnable begin(Draft draft);
 
+        /** How many feeds the rest of its work may add. */
+        default int growth() {
+            return 0;
+        }
+
+        default Change growingBy(int feeds) {
+            Change change = this;
+            return new Change() {
+                @Override
+                public Runnable begin(Draft draft) {
+                    return change.begin(draft);
+                }
+
+                @Override
+                public int growth() {
+                    return feeds;
+                }
+            };
+        }
+
         static Change of(Consumer<Draft> whole) {
             return draft -> {
                 whole.accept(draft);
@@ -129,7 +149,7 @@ final class Edits {
             Draft draft = edit.base.get();
             Runnable rest = drafting(() -> edit.change.begin(draft));
             boolean small = base.map().nodes().size() < NODES_TO_WORK_ASIDE
-                    && draft.map().feeds().size() < FEEDS_TO_WORK_ASIDE;
+                    && draft.map().feeds().size() + edit.change.growth() < FEEDS_TO_WORK_ASIDE;
             Loop where = small ? loop : platform.controllerLoop();
             return Async.call(
                     where,

@@ -71,6 +71,11 @@ public final class LoadMeter {
         return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, own, nanosByTask, pace));
     }
 
+    /** For a part that can never return. */
+    public void forget(String part) {
+        loops.remove(part);
+    }
+
     /** Orders the steps of a loop that hosts no partition or range. It does not count as a busy worker. */
     public WorkerLoop ordered(Loop loop) {
         return otherLoops.computeIfAbsent(loop, _ -> new WorkerLoop(newWorker(loop), platform, new Work.Control()));

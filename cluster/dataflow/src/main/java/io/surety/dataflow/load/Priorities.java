@@ -2,9 +2,9 @@ package io.surety.dataflow.load;
 
 import java.util.Map;
 
-/** The {@linkplain #rank rank} of each piece of work, by one version of the catalog. */
-public record Priorities(Map<Work, Long> byWork) {
-    static final Priorities NONE = new Priorities(Map.of());
+/** The {@linkplain #rank rank} of each piece of work, by one version of the catalog, which has given out the ids up to {@code lastId}. */
+public record Priorities(Map<Work, Long> byWork, long lastId) {
+    static final Priorities NONE = new Priorities(Map.of(), 0);
     /** The highest rank among no steps. */
     static final long IDLE = Long.MIN_VALUE;
 
@@ -23,8 +23,12 @@ public record Priorities(Map<Work, Long> byWork) {
         return rank(priority, true) - 1;
     }
 
-    /** Work that is not known was deleted or has yet to start. Its steps only refuse, so they need not wait. */
+    /** Work that is not known only refuses, so it need not wait. But deleted counts may have left thousands of steps and files. */
     long of(Work work) {
-        return work instanceof Work.Spare ? SPARE : byWork.getOrDefault(work, Long.MAX_VALUE);
+        return switch (work) {
+            case Work.Spare _ -> SPARE;
+            case Work.Counts(long id) when id <= lastId -> byWork.getOrDefault(work, SPARE);
+            default -> byWork.getOrDefault(work, Long.MAX_VALUE);
+        };
     }
 }

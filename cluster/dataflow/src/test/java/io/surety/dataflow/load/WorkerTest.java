@@ -20,7 +20,7 @@ class WorkerTest {
 
     private final Simulation simulation = new Simulation(1);
     private final Platform platform = simulation.machine("n1").boot();
-    private Priorities priorities = new Priorities(Map.of(LOW, -1L, MIDDLE, 0L, HIGH, 1L));
+    private Priorities priorities = new Priorities(Map.of(LOW, -1L, MIDDLE, 0L, HIGH, 1L), 0);
     private final Worker worker = new Worker(platform.workerLoop(0), platform.clock(), () -> priorities);
     private final List<String> ran = new ArrayList<>();
 
@@ -40,7 +40,7 @@ class WorkerTest {
         worker.submit(LOW, Urgency.PROMPT, step("raised"));
         worker.submit(MIDDLE, Urgency.PROMPT, step("middle"));
         worker.submit(HIGH, Urgency.PROMPT, () -> {
-            priorities = new Priorities(Map.of(LOW, 5L, MIDDLE, 0L));
+            priorities = new Priorities(Map.of(LOW, 5L, MIDDLE, 0L), 0);
             return 1;
         });
         simulation.runFor(100);

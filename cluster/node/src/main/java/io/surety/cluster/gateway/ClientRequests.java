@@ -76,7 +76,7 @@ public final class ClientRequests {
         this.senders = new SenderRequests(loop, control, announcer);
         this.subscriptions = new Subscriptions(services);
         this.past = new PastReads(services);
-        this.queries = new OneOffQueries(services, subscriptions);
+        this.queries = new OneOffQueries(services, subscriptions::start);
         this.router = new IngestRouter(links, control);
         this.waiting = new WaitingSenders(links, control);
     }

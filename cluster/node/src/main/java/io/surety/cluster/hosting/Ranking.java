@@ -27,7 +27,7 @@ final class Ranking {
         Ranking ranking = new Ranking(map);
         map.streams().forEach(ranking::rankTasksOf);
         map.streams().forEach(stream -> ranking.ranks.putIfAbsent(new Work.Ingest(stream.id()), rankOn(stream, 0)));
-        return new Priorities(ranking.ranks);
+        return new Priorities(ranking.ranks, map.lastId());
     }
 
     private static long rankOn(StreamEntry stream, int priority) {

@@ -17,6 +17,7 @@ import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.SideGroup;
+import io.surety.control.catalog.Standing;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.load.LoadMeter;
@@ -38,6 +39,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and deletes this node's replicas as the controller places them. Used on the main loop. */
 public final class Replicas {
+    /** A range's first turn opens its files, and no result can overtake that. So those of new tasks start a few at a time. */
+    private static final int NEW_RANGES_AT_ONCE = 6;
+
+    private static final long NEW_RANGES_GAP_MS = 25;
+
     private final NodeServices services;
     private final SortedMap<String, Hosted> hosted = new ConcurrentSkipListMap<>();
     private final Set<String> inTransit = new HashSet<>();
@@ -51,7 +57,9 @@ public final class Replicas {
     private final ReplicaHealth health;
     private final CloseTimer closes;
     private final CatchUpTurns catchUps;
+
     private long placedVersion = -1;
+    private boolean rangesWait;
 
     public Replicas(NodeServices services, Inquests inquests) {
         this.inquests = inquests;
@@ -78,6 +86,17 @@ public final class Replicas {
         hosted.forEach((name, host) -> tell(name, host, state));
     }
 
+    private void startMoreRanges() {
+        rangesWait = false;
+        ControlState state = services.control().state();
+        if (state.map().version() == placedVersion) {
+            place(state.map());
+            List.copyOf(unstarted.keySet()).stream()
+                    .sorted()
+                    .forEach(name -> tell(name, Objects.requireNonNull(hosted.get(name)), state));
+        }
+    }
+
     /** A replica takes only the newest state, since clients can have hundreds committed in a second. */
     private void tell(String name, Hosted host, ControlState state) {
         AtomicReference<@Nullable ControlState> newest = untold.computeIfAbsent(name, _ -> new AtomicReference<>());
@@ -102,6 +121,7 @@ public final class Replicas {
         Set<String> unwanted = new TreeSet<>(hosted.keySet());
         inTransit.clear();
         placements.clear();
+        int newRanges = rangesWait ? NEW_RANGES_AT_ONCE : 0;
         for (StreamEntry stream : map.startedStreams()) {
             for (PartitionEntry partition : stream.partitions()) {
                 FeedId blocks = FeedId.blocks(stream.id(), partition.number());
@@ -118,7 +138,7 @@ public final class Replicas {
                         // Whatever a derived stream has lost is made again, so an empty log does no harm.
                         () -> stream.derived() || services.control().predates(created));
                 host(
-                        stream,
+                        new Work.Ingest(stream.id()),
                         blocks,
                         partition.placement(),
                         unwanted,
@@ -127,14 +147,26 @@ public final class Replicas {
             for (CountsEntry counts : stream.counts()) {
                 for (int index = 0; index < counts.ranges().size(); index++) {
                     int range = index;
+                    FeedId ring = FeedId.counts(counts.id(), range);
+                    boolean settled = counts.standing() == Standing.SETTLED;
+                    if (!settled && isNewHere(ring, counts.ranges().get(range)) && ++newRanges > NEW_RANGES_AT_ONCE) {
+                        continue;
+                    }
                     host(
-                            stream,
-                            FeedId.counts(counts.id(), range),
+                            settled ? new Work.Ingest(stream.id()) : new Work.Counts(counts.id()),
+                            ring,
                             counts.ranges().get(range).placement(),
                             unwanted,
                             loop -> new RangeHost(services, loop, catchUps, stream, counts, range));
                 }
             }
+        }
+        if (newRanges > NEW_RANGES_AT_ONCE && !rangesWait) {
+            rangesWait = true;
+            services.links()
+                    .platform()
+                    .mainLoop()
+                    .schedule(services.pace().outsideQuiet(NEW_RANGES_GAP_MS), this::startMoreRanges);
         }
         map.sideGroups().forEach(group -> placeSideGroup(map, group, unwanted));
         for (String name : unwanted) {
@@ -144,9 +176,20 @@ public final class Replicas {
                 partition.leaveGroup();
             } else if (host instanceof SideHost side) {
                 side.leaveGroup();
+            } else if (host instanceof RangeHost range
+                    && map.counts(range.countsId()).isEmpty()) {
+                meter.forget(name);
             }
             host.loop().execute(host::delete);
         }
+    }
+
+    private boolean isNewHere(FeedId ring, CountsEntry.Range range) {
+        Long made = range.version();
+        return made != null
+                && services.control().newToThisRun(made)
+                && range.placement().hosts().contains(services.links().self())
+                && !hosted.containsKey(ring.toString());
     }
 
     private void placeSideGroup(ClusterMap map, SideGroup group, Set<String> unwanted) {
@@ -169,11 +212,7 @@ public final class Replicas {
     }
 
     private void host(
-            StreamEntry stream,
-            FeedId id,
-            Placement placement,
-            Set<String> unwanted,
-            Function<PartLoop, Hosted> start) {
+            Work own, FeedId id, Placement placement, Set<String> unwanted, Function<PartLoop, Hosted> start) {
         String name = id.toString();
         if (placement.inTransitAt(services.links().self())) {
             inTransit.add(name);
@@ -187,7 +226,7 @@ public final class Replicas {
             List<String> alike = hosted.tailMap(prefix).keySet().stream()
                     .takeWhile(other -> other.startsWith(prefix))
                     .toList();
-            PartLoop loop = meter.loopOf(name, new Work.Ingest(stream.id()), alike);
+            PartLoop loop = meter.loopOf(name, own, alike);
             hosted.put(name, start.apply(loop));
             unstarted.put(name, loop);
         }

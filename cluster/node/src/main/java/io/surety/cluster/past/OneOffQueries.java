@@ -3,7 +3,6 @@ package io.surety.cluster.past;
 import io.surety.api.ResultQuery;
 import io.surety.api.ResultsGoneException;
 import io.surety.api.Subscription;
-import io.surety.cluster.results.Subscriptions;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.QueryCalls;
 import io.surety.control.catalog.ControlState;
@@ -18,6 +17,7 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** Has the controller make a task of a one-off query, and subscribes to that. Used on the main loop. */
 public final class OneOffQueries {
@@ -34,13 +34,14 @@ public final class OneOffQueries {
     private final NodeServices services;
     private final ControlView control;
     private final Loop loop;
-    private final Subscriptions subscriptions;
+    private final BiFunction<TaskEntry, ResultQuery, CompletableFuture<Subscription>> subscribe;
 
-    public OneOffQueries(NodeServices services, Subscriptions subscriptions) {
+    public OneOffQueries(
+            NodeServices services, BiFunction<TaskEntry, ResultQuery, CompletableFuture<Subscription>> subscribe) {
         this.services = services;
         this.control = services.control();
         this.loop = services.links().platform().mainLoop();
-        this.subscriptions = subscriptions;
+        this.subscribe = subscribe;
     }
 
     public CompletableFuture<Subscription> start(Queries.Question question) {
@@ -92,7 +93,7 @@ public final class OneOffQueries {
 
     private CompletableFuture<Subscription> subscribe(Queries.Question question, ControlState state) {
         TaskEntry task = state.map().task(question.name()).orElseThrow(QueryReply::ended);
-        return subscriptions.start(
+        return subscribe.apply(
                 task,
                 new ResultQuery(
                                 task.first(),

@@ -80,6 +80,10 @@ public final class RangeHost implements Hosted, Feed.Owner {
         this.open = new OpenCounts(services, countsLoop, stream, counts, range);
     }
 
+    public long countsId() {
+        return countsId;
+    }
+
     @Override
     public Loop loop() {
         return loop;

@@ -3,6 +3,7 @@ package io.surety.cluster.root;
 import io.surety.cluster.services.RangeCalls;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.Standing;
 import io.surety.control.controller.ControlReplica;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
@@ -31,6 +32,11 @@ final class RangeDirectory {
 
     long streamId() {
         return streamId;
+    }
+
+    /** As of its last look. */
+    boolean isSettled() {
+        return counts.standing() == Standing.SETTLED;
     }
 
     Loop loop() {

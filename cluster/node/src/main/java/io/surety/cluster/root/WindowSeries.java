@@ -38,6 +38,7 @@ final class WindowSeries {
     private static final long SUMMARY_BYTES = 320;
     private static final long QUANTILE_BYTES = 112;
     private static final long RANK_PATIENCE_MS = 40;
+    private static final long LONGEST_REST_MS = 500;
 
     private final NodeServices services;
     private final Loop loop;
@@ -58,6 +59,7 @@ final class WindowSeries {
     private long wentBackAtMs;
     private long backUntilMs;
     private long last = Long.MAX_VALUE;
+    private long restMs;
     private long chargedBytes;
     private long progressedAtMs;
     /** Answers to the requests of earlier rounds are ignored. */
@@ -148,7 +150,8 @@ final class WindowSeries {
                             loop,
                             directory.streamId(),
                             next,
-                            () -> Async.insist(loop, () -> !stopped && round == asking, this::nextBatch, this::take));
+                            () -> Async.insist(
+                                    loop, () -> !stopped && round == asking, this::nextBatchOrRest, this::take));
         }
     }
 
@@ -165,6 +168,7 @@ final class WindowSeries {
         }
         known.add(batch.after, batch.through, batch.summaries);
         progressedAtMs = nowMs;
+        restMs = 0;
         busy = false;
         onProgress.run();
     }
@@ -234,6 +238,17 @@ final class WindowSeries {
 
     private HeapBudget heap() {
         return services.links().platform().heap();
+    }
+
+    /** The ranges of hundreds of new tasks take seconds to start, and to ask them all again and again would cost the running ones. */
+    private CompletableFuture<Batch> nextBatchOrRest() {
+        CompletableFuture<Batch> batch = nextBatch();
+        return directory.isSettled()
+                ? batch
+                : Async.recover(loop, batch, refusal -> {
+                    restMs = Math.min(LONGEST_REST_MS, 2 * restMs + 10);
+                    return Async.then(loop, Async.delay(loop, restMs), _ -> CompletableFuture.failedFuture(refusal));
+                });
     }
 
     private CompletableFuture<Batch> nextBatch() {
