@@ -26,6 +26,9 @@ public final class Formats {
     /** The first whose open readings are dealt by stripe, and sealed ahead of their close. */
     public static final int DENSE_SLIDES = 8;
 
+    /** The first with one number for a key's rhythm and last slide. */
+    public static final int SMALL_RHYTHMS = 8;
+
     /** The first that remembers the fleet as it stood before each closed slide. */
     public static final int CENSUSES = 8;
 

@@ -24,12 +24,8 @@ public final class Debts {
     public record Second(
             long slide, long since, long knownAfter, long horizon, long newFrom, long fence, NavigableSet<Long> full) {}
 
-    /** A key's gap, which covers the second. */
-    private record Gap(int id, long home, long from, Rhythm rhythm) {
-        long lastTolerated() {
-            return from + rhythm.tolerated();
-        }
-    }
+    /** A key's gap, which covers the second and reaches the fence. */
+    private record Gap(int id, long home, long from, Rhythm rhythm) {}
 
     private final Second second;
     private final BitSet owing = new BitSet();
@@ -64,38 +60,44 @@ public final class Debts {
         long awaitedFrom = Math.clamp(rhythms.writtenOffThrough() + 1, second.since - Turnover.SECONDS, second.since);
         Long2IntOpenHashMap arrearsBySlide = new Long2IntOpenHashMap();
         for (int id = here.nextClearBit(0); id < ids; id = here.nextClearBit(id + 1)) {
-            Rhythm rhythm = rhythms.of(id);
-            if (!isDue(rhythms.lastSlide(id), rhythm)) {
-                continue;
-            }
-            boolean hadLeft = rhythms.lastSlide(id) + rhythm.longest() < awaitedFrom;
-            if (hadLeft && !store.keys().hasReadingPast(id, rhythms.through())) {
-                continue;
-            }
-            long oldest = Math.max(rhythms.through() + 1, second.slide - rhythm.tolerated());
-            long from = Math.max(rhythms.lastSlide(id), sightings.last(id, oldest, second.slide - 1));
-            long missed = from + rhythm.longest();
-            long dueAgain = Math.max(from + rhythm.tolerated(), second.slide + rhythm.longest() - 1);
-            if (missed >= second.since) {
-                follow(new Gap(id, sightings.fingerprint(id, 1), from, rhythm), sightings);
-            } else if (hadLeft) {
-                // It has come on again in an open second, which the rhythms have yet to learn.
-                undecided.set(id);
-            } else if (from + rhythm.tolerated() <= second.fence
-                    && !mayHaveBeenRefused(from, second.slide)
-                    && sightings.next(id, second.slide, dueAgain) > dueAgain) {
-                stopped.set(id);
-                if (rhythm.isProven()) {
-                    inArrears.set(id);
-                    arrearsBySlide.addTo(missed, 1);
-                }
-            }
+            examine(id, rhythms, sightings, awaitedFrom, arrearsBySlide);
         }
         loss = rhythms.turnover().lossBefore(second.since, arrearsBySlide);
         replacements = Replacements.find(store, sightings, rhythms, second, owing);
         soughtAtHeirs = pastFence.stream()
                 .mapToLong(gap -> sightings.fingerprint(gap.id))
                 .toArray();
+    }
+
+    /** For a key that the second lacks. */
+    private void examine(int id, Rhythms rhythms, Sightings sightings, long awaitedFrom, Long2IntOpenHashMap arrears) {
+        long last = rhythms.lastSlide(id);
+        Rhythm rhythm = rhythms.of(id);
+        if (last <= second.knownAfter || !rhythm.isKept() || last + rhythm.shortest() > second.slide) {
+            return;
+        }
+        boolean hadLeft = last + rhythm.longest() < awaitedFrom;
+        if (hadLeft && !sightings.hasReadingPast(id, rhythms.through())) {
+            return;
+        }
+        long oldest = Math.max(rhythms.through() + 1, second.slide - rhythm.tolerated());
+        long from = Math.max(last, sightings.last(id, oldest, second.slide - 1));
+        long missed = from + rhythm.longest();
+        long dueAgain = Math.max(from + rhythm.tolerated(), second.slide + rhythm.longest() - 1);
+        if (missed >= second.since) {
+            follow(id, from, rhythms, sightings);
+        } else if (hadLeft) {
+            // It has come on again in an open second, which the rhythms have yet to learn.
+            undecided.set(id);
+        } else if (from + rhythm.tolerated() <= second.fence
+                && !mayHaveBeenRefused(from, second.slide)
+                && sightings.next(id, second.slide, dueAgain) > dueAgain) {
+            stopped.set(id);
+            if (rhythm.isProven()) {
+                inArrears.set(id);
+                arrears.addTo(missed, 1);
+            }
+        }
     }
 
     public Second second() {
@@ -119,7 +121,10 @@ public final class Debts {
     /** Takes the slide of each such key's next reading, or Long.MAX_VALUE. */
     public void hearOfHeirs(long[] nextSlides) {
         for (int index = 0; index < nextSlides.length; index++) {
-            judge(pastFence.get(index), nextSlides[index]);
+            Gap gap = pastFence.get(index);
+            if (owes(gap.id, gap.from, gap.rhythm, nextSlides[index])) {
+                charge(gap.id, gap.home, gap.rhythm);
+            }
         }
     }
 
@@ -156,44 +161,49 @@ public final class Debts {
                 replacements);
     }
 
-    private boolean isDue(long last, Rhythm rhythm) {
-        return last > second.knownAfter && rhythm.isKept() && last + rhythm.shortest() <= second.slide;
-    }
-
     private boolean mayHaveBeenRefused(long first, long last) {
         Long refusing = second.full.isEmpty() ? null : second.full.ceiling(first);
         return refusing != null && refusing <= last;
     }
 
-    private void follow(Gap gap, Sightings sightings) {
-        long due = gap.from + gap.rhythm.shortest();
-        if (due > second.slide || mayHaveBeenRefused(due, gap.lastTolerated())) {
+    /** For a key whose gap covers the second. */
+    private void follow(int id, long from, Rhythms rhythms, Sightings sightings) {
+        Rhythm rhythm = rhythms.of(id);
+        long due = from + rhythm.shortest();
+        long lastTolerated = from + rhythm.tolerated();
+        if (due > second.slide || mayHaveBeenRefused(due, lastTolerated)) {
             return;
         }
-        long next = sightings.next(gap.id, second.slide, gap.lastTolerated());
-        if (next == Long.MAX_VALUE && gap.lastTolerated() > second.fence) {
-            pastFence.add(gap);
-            undecided.set(gap.id);
-        } else {
-            judge(gap, next);
+        long next = sightings.next(id, second.slide, lastTolerated);
+        if (next == Long.MAX_VALUE && lastTolerated > second.fence) {
+            pastFence.add(new Gap(id, sightings.fingerprint(id, 1), from, rhythms.of(id)));
+            undecided.set(id);
+        } else if (owes(id, from, rhythm, next)) {
+            charge(id, sightings.fingerprint(id, 1), rhythms.of(id));
         }
     }
 
-    private void judge(Gap gap, long next) {
-        if (next == Long.MAX_VALUE ? gap.from + gap.rhythm.longest() <= second.horizon : next > gap.lastTolerated()) {
-            owing.set(gap.id);
-            owingByHome.addTo(gap.home, 1);
-            firm |= !gap.rhythm.skips();
-            if (gap.rhythm.isPastLuck()) {
-                provenByHome.addTo(gap.home, 1);
-            }
-            if (gap.rhythm.isProven() && !gap.rhythm.skips() && steadyHomes.size() < HoldRule.HOMES_PAST_CHANCE) {
-                steadyHomes.add(gap.home);
-            }
+    /** If a key does not, it notes what else its gap says. */
+    private boolean owes(int id, long from, Rhythm rhythm, long next) {
+        if (next == Long.MAX_VALUE ? from + rhythm.longest() <= second.horizon : next > from + rhythm.tolerated()) {
+            return true;
         } else if (next == Long.MAX_VALUE) {
-            undecided.set(gap.id);
-        } else if (next - gap.from >= 2L * gap.rhythm.shortest()) {
-            (gap.rhythm.skips() ? skipped : lapsed).set(gap.id);
+            undecided.set(id);
+        } else if (next - from >= 2L * rhythm.shortest()) {
+            (rhythm.skips() ? skipped : lapsed).set(id);
+        }
+        return false;
+    }
+
+    private void charge(int id, long home, Rhythm rhythm) {
+        owing.set(id);
+        owingByHome.addTo(home, 1);
+        firm |= !rhythm.skips();
+        if (rhythm.isPastLuck()) {
+            provenByHome.addTo(home, 1);
+        }
+        if (rhythm.isProven() && !rhythm.skips() && steadyHomes.size() < HoldRule.HOMES_PAST_CHANCE) {
+            steadyHomes.add(home);
         }
     }
 }

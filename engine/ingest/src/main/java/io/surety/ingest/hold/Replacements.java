@@ -5,6 +5,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
 import it.unimi.dsi.fastutil.longs.Long2IntSortedMaps;
 import java.util.BitSet;
@@ -58,31 +59,52 @@ public final class Replacements {
         if (second.slide() - rhythms.through() > REACH) {
             return NONE;
         }
-        Long2IntAVLTreeMap newcomers = new Long2IntAVLTreeMap(rhythms.turnover().newcomers());
-        Long2IntAVLTreeMap stopped = new Long2IntAVLTreeMap();
-        Long2IntAVLTreeMap owing = new Long2IntAVLTreeMap();
         long first = second.slide() - Turnover.SECONDS - RecentCounts.UNPROVEN_SECONDS;
         long last = second.slide() + REACH;
+        Long2IntSortedMap newcomers =
+                BySlide.sum(rhythms.turnover().newcomers(), newcomersThrough(last, store, sightings, rhythms), 1);
+        newcomers.keySet().removeIf((long slide) -> slide < second.newFrom() || slide > last);
+
+        Long2IntOpenHashMap stopped = new Long2IntOpenHashMap();
+        Long2IntOpenHashMap owing = new Long2IntOpenHashMap();
         // The newest slide's readings have only begun to come.
         long judged = Math.min(Math.min(last, second.fence()), Math.max(second.slide(), second.horizon() - 1));
-        for (int id = 0; id < store.keys().idLimit(); id++) {
-            long seen = id < rhythms.idLimit() ? rhythms.lastSlide(id) : Long.MIN_VALUE;
-            if (seen <= store.floor() && store.keys().hasReadingPast(id, rhythms.through())) {
-                newcomers.addTo(sightings.next(id, rhythms.through(), last), 1);
-            } else if (seen != Long.MIN_VALUE && !store.keys().hasReadingPast(id, judged - 1)) {
-                Rhythm rhythm = rhythms.of(id);
-                long from = Math.max(seen, sightings.last(id, rhythms.through() + 1, judged));
-                long missed = from + rhythm.longest();
-                if (rhythm.isProven() && first <= missed && missed <= judged) {
-                    stopped.addTo(missed, 1);
-                    if (owes.get(id) && from < second.slide()) {
-                        owing.addTo(missed, 1);
-                    }
+        BitSet reporting = BitSet.valueOf(store.keysPast(judged - 1));
+        int ids = Math.min(rhythms.idLimit(), store.keys().idLimit());
+        for (int id = reporting.nextClearBit(0); id < ids; id = reporting.nextClearBit(id + 1)) {
+            long seen = rhythms.lastSlide(id);
+            Rhythm rhythm = rhythms.of(id);
+            if (seen == KeyRhythms.NEVER
+                    || !rhythm.isProven()
+                    || (seen <= store.floor() && sightings.hasReadingPast(id, rhythms.through()))) {
+                continue;
+            }
+            long from = Math.max(seen, sightings.last(id, rhythms.through() + 1, judged));
+            long missed = from + rhythm.longest();
+            if (first <= missed && missed <= judged) {
+                stopped.addTo(missed, 1);
+                if (from < second.slide() && owes.get(id)) {
+                    owing.addTo(missed, 1);
                 }
             }
         }
-        newcomers.keySet().removeIf((long slide) -> slide < second.newFrom() || slide > last);
-        return new Replacements(newcomers, stopped, owing);
+        return new Replacements(newcomers, new Long2IntAVLTreeMap(stopped), new Long2IntAVLTreeMap(owing));
+    }
+
+    /** The keys that the rhythms have yet to meet, by their first slide, or some slide past {@code last}. */
+    private static Long2IntMap newcomersThrough(long last, BlockStore store, Sightings sightings, Rhythms rhythms) {
+        Long2IntOpenHashMap newcomers = new Long2IntOpenHashMap();
+        long[] open = sightings.openKeys();
+        for (int word = 0; word < open.length; word++) {
+            for (long bits = open[word] & ~rhythms.someSeenPast(store.floor(), word); bits != 0; bits &= bits - 1) {
+                int id = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                if ((id >= rhythms.idLimit() || rhythms.lastSlide(id) <= store.floor())
+                        && sightings.hasReadingPast(id, rhythms.through())) {
+                    newcomers.addTo(sightings.next(id, rhythms.through(), last), 1);
+                }
+            }
+        }
+        return newcomers;
     }
 
     /** For an earlier second, which has closed. */

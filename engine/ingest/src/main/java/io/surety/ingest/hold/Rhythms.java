@@ -3,23 +3,21 @@ package io.surety.ingest.hold;
 import io.surety.ingest.Formats;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
-import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.block.BlockStore;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.ObjIntConsumer;
 
 /** Each key's {@link Rhythm} and newest reading as of some slide, by its id. */
 public final class Rhythms {
-    private static final long NEVER = Long.MIN_VALUE;
 
     private static final int LATELY_SECONDS = 300;
 
     /** A census of a larger fleet looks at about so many keys. Only their shares matter then. */
     private static final int CENSUS_IDS = 4_096;
 
-    private long[] lastSlides = new long[0];
-    private long[] rhythms = new long[0];
+    private KeyRhythms byId;
     private long through;
     private long repeats;
     private Turnover turnover;
@@ -27,28 +25,30 @@ public final class Rhythms {
     // Most keys report every second, so those are dealt with 64 at a time. These bitmaps only save work, and are not
     // stored.
 
-    /** The keys of the newest slide with readings, whose places in {@link #lastSlides} may be behind. */
+    /** The keys of the newest slide with readings, whose places in {@link #byId} may be behind. */
     private long[] newestKeys = new long[0];
 
-    private long newestSlide = NEVER;
+    private long newestSlide = KeyRhythms.NEVER;
 
     /** Keys whose rhythm is known to expect a gap of one second. */
     private long[] steadyKeys = new long[0];
 
-    private long stepFrom;
-    private long stepGap = NEVER;
-    private long stepTo;
+    // Of the slide that is being learnt.
+    private int newcomers;
+
+    /** By the slide that they stopped in. */
+    private final Long2IntOpenHashMap cameBack = new Long2IntOpenHashMap(0);
 
     Rhythms(long through) {
         this.through = through;
+        byId = new KeyRhythms(through);
         turnover = new Turnover(through);
     }
 
     /** For a leader that looks past seconds which have yet to close. */
     public Rhythms copy() {
         Rhythms copy = new Rhythms(through);
-        copy.lastSlides = lastSlides.clone();
-        copy.rhythms = rhythms.clone();
+        copy.byId = byId.copy();
         copy.repeats = repeats;
         copy.turnover = turnover.copy();
         copy.newestKeys = newestKeys.clone();
@@ -60,7 +60,7 @@ public final class Rhythms {
     /** Takes in the open slides up to this one, and tells how many keys each has. */
     public void learnThrough(long slide, BlockStore store, ObjIntConsumer<Long> onKeys) {
         int ids = store.keys().idLimit();
-        if (ids > rhythms.length || ids < rhythms.length / 2) {
+        if (ids > idLimit() || ids < idLimit() / 2) {
             resize(ids + ids / 8);
         }
         store.forEachOpen(
@@ -68,6 +68,7 @@ public final class Rhythms {
                 slide,
                 (readings, each) -> onKeys.accept(
                         each, learn(each, readings.keyBits(store.keys().idLimit()), store.floor())));
+        reach(slide);
         through = slide;
         turnover.closedThrough(slide);
     }
@@ -102,8 +103,8 @@ public final class Rhythms {
         int left = 0;
         int provenLeft = 0;
         int present = 0;
-        int step = (rhythms.length / CENSUS_IDS) | 1;
-        for (int id = 0; id < rhythms.length; id += step) {
+        int step = (idLimit() / CENSUS_IDS) | 1;
+        for (int id = 0; id < idLimit(); id += step) {
             long last = lastSlide(id);
             if (last > knownAfter) {
                 Rhythm rhythm = of(id);
@@ -122,11 +123,16 @@ public final class Rhythms {
     }
 
     int idLimit() {
-        return rhythms.length;
+        return byId.size();
     }
 
     long lastSlide(int id) {
-        return (newestKeys[id >>> 6] & 1L << id) != 0 ? newestSlide : lastSlides[id];
+        return (newestKeys[id >>> 6] & 1L << id) != 0 ? newestSlide : byId.lastSlide(id);
+    }
+
+    /** Some of the keys that have a reading past a slide, as a word of their bits. */
+    long someSeenPast(long slide, int word) {
+        return newestSlide > slide && word < newestKeys.length ? newestKeys[word] : 0;
     }
 
     boolean isKept(int id, long knownAfter) {
@@ -134,29 +140,25 @@ public final class Rhythms {
     }
 
     Rhythm of(int id) {
-        return Rhythm.of(rhythms[id]);
+        return Rhythm.of(byId.rhythmBits(id));
     }
 
     long heapBytes() {
-        return 2L * Long.BYTES * (rhythms.length + steadyKeys.length);
+        return byId.heapBytes() + 2L * Long.BYTES * steadyKeys.length;
     }
 
     void write(ByteWriter out) {
-        for (int word = 0; word < newestKeys.length; word++) {
-            catchUp(word, newestKeys[word]);
-        }
-        out.putSigned(through).putVarint(repeats).putVarint(rhythms.length);
-        PackedLongs.write(out, lastSlides, 0, rhythms.length);
-        PackedLongs.write(out, rhythms, 0, rhythms.length);
+        catchUp();
+        out.putSigned(through).putVarint(repeats);
+        byId.write(out);
         turnover.write(out);
     }
 
     static Rhythms read(ByteReader in, int version) {
         Rhythms read = new Rhythms(in.getSigned());
         read.repeats = in.getVarint();
-        read.resize(PackedLongs.readCount(in));
-        PackedLongs.read(in, read.lastSlides, 0, read.idLimit());
-        PackedLongs.read(in, read.rhythms, 0, read.idLimit());
+        read.byId.restore(in, version);
+        read.resizeBitmaps();
         if (version >= Formats.TURNOVER) {
             read.turnover = Turnover.read(in, version);
         }
@@ -165,6 +167,7 @@ public final class Rhythms {
 
     /** Runs at every replica, for every key of every second. Returns how many there are. */
     private int learn(long slide, long[] keyBits, long floor) {
+        reach(slide);
         int keys = 0;
         boolean follows = newestSlide == slide - 1 && newestSlide > floor;
         for (int word = 0; word < newestKeys.length; word++) {
@@ -177,13 +180,30 @@ public final class Rhythms {
                     + (here == unchanged ? 0 : learnWord(slide, word, here & ~unchanged, floor));
         }
         newestSlide = slide;
+        turnover.cameOn(slide, newcomers, cameBack);
+        newcomers = 0;
+        cameBack.clear();
         return keys;
+    }
+
+    private void reach(long slide) {
+        if (byId.isPastEra(slide)) {
+            catchUp();
+            Arrays.fill(newestKeys, 0);
+            byId.reach(slide);
+        }
+    }
+
+    private void catchUp() {
+        for (int word = 0; word < newestKeys.length; word++) {
+            catchUp(word, newestKeys[word]);
+        }
     }
 
     /** For some of a word's {@link #newestKeys}. */
     private void catchUp(int word, long keyBits) {
         for (long bits = keyBits; bits != 0; bits &= bits - 1) {
-            lastSlides[word * Long.SIZE + Long.numberOfTrailingZeros(bits)] = newestSlide;
+            byId.setLastSlide(word * Long.SIZE + Long.numberOfTrailingZeros(bits), newestSlide);
         }
     }
 
@@ -193,19 +213,15 @@ public final class Rhythms {
         long steady = steadyKeys[word] & ~keyBits;
         for (long bits = keyBits; bits != 0; bits &= bits - 1) {
             int id = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-            long last = lastSlides[id];
+            long last = byId.lastSlide(id);
             if (last <= floor) {
                 // The id may have been another key's.
-                rhythms[id] = Rhythm.NONE.bits();
+                byId.setRhythmBits(id, Rhythm.NONE.bits());
                 known--;
-                turnover.cameOn(slide);
-            } else if (!Rhythm.expects(rhythms[id], slide - last)) {
-                Rhythm rhythm = of(id);
-                if (rhythm.longest() > 0 && slide - last > rhythm.tolerated()) {
-                    turnover.cameBack(last + rhythm.longest(), slide);
-                }
-                rhythms[id] = after(rhythms[id], slide - last);
-            } else if (Rhythm.expects(rhythms[id], 1)) {
+                newcomers++;
+            } else if (!byId.expects(id, slide - last)) {
+                learnGap(id, last, slide);
+            } else if (byId.expects(id, 1)) {
                 steady |= 1L << id;
             }
         }
@@ -213,22 +229,22 @@ public final class Rhythms {
         return known;
     }
 
-    /** Keys that began together take the same steps for their first minute, so the last is remembered. */
-    private long after(long rhythm, long gap) {
-        if (rhythm != stepFrom || gap != stepGap) {
-            stepFrom = rhythm;
-            stepGap = gap;
-            stepTo = Rhythm.of(rhythm).after(gap).bits();
+    private void learnGap(int id, long last, long slide) {
+        Rhythm rhythm = of(id);
+        if (slide - last > rhythm.tolerated() && rhythm.longest() > 0) {
+            cameBack.addTo(last + rhythm.longest(), 1);
         }
-        return stepTo;
+        byId.setRhythmBits(id, rhythm.after(slide - last));
     }
 
     private void resize(int ids) {
-        int known = Math.min(ids, rhythms.length);
-        newestKeys = Arrays.copyOf(BitSet.valueOf(newestKeys).get(0, ids).toLongArray(), Math.ceilDiv(ids, Long.SIZE));
-        steadyKeys = new long[newestKeys.length];
-        lastSlides = Arrays.copyOf(lastSlides, ids);
-        rhythms = Arrays.copyOf(rhythms, ids);
-        Arrays.fill(lastSlides, known, ids, NEVER);
+        byId.resize(ids);
+        resizeBitmaps();
+    }
+
+    private void resizeBitmaps() {
+        int words = Math.ceilDiv(idLimit(), Long.SIZE);
+        newestKeys = Arrays.copyOf(BitSet.valueOf(newestKeys).get(0, idLimit()).toLongArray(), words);
+        steadyKeys = new long[words];
     }
 }

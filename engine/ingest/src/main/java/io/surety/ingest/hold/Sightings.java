@@ -18,10 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds keys in a store's open slides. It is good until the store changes. */
 public final class Sightings {
+    private static final int RECENT = 16;
+
     private final BlockStore store;
     private final LongFunction<@Nullable Block> elsewhere;
     private final BitSet textParts = new BitSet();
     private final Long2ObjectMap<BitSet> bySlide = new Long2ObjectOpenHashMap<>();
+
+    /** The slides that were asked for last, since each key asks for the same few. */
+    private final long[] recentSlides = new long[RECENT];
+
+    private final @Nullable BitSet[] recentKeys = new BitSet[RECENT];
+    private long @Nullable [] openKeys;
 
     public Sightings(BlockStore store) {
         this(store, _ -> null);
@@ -57,7 +65,31 @@ public final class Sightings {
         return next;
     }
 
+    /** A bit for each key with a reading that has not closed. Most of those that a second lacks have none, and need no more look. */
+    long[] openKeys() {
+        if (openKeys == null) {
+            openKeys = store.keysPast(store.closedThrough());
+        }
+        return openKeys;
+    }
+
+    boolean hasReadingPast(int id, long slide) {
+        return (slide < store.closedThrough() || (openKeys()[id >>> 6] & 1L << id) != 0)
+                && store.keys().hasReadingPast(id, slide);
+    }
+
     BitSet keysIn(long slide) {
+        int place = (int) slide & (RECENT - 1);
+        BitSet keys = recentKeys[place];
+        if (keys == null || recentSlides[place] != slide) {
+            keys = findKeysIn(slide);
+            recentKeys[place] = keys;
+            recentSlides[place] = slide;
+        }
+        return keys;
+    }
+
+    private BitSet findKeysIn(long slide) {
         BitSet keys = bySlide.get(slide);
         if (keys == null) {
             SlideReadings readings = store.open(slide);
@@ -75,7 +107,7 @@ public final class Sightings {
 
     /** A key's first slide in (after, through]; else some later slide if it has one past those, or Long.MAX_VALUE. */
     long next(int id, long after, long through) {
-        if (!store.keys().hasReadingPast(id, after)) {
+        if (!keysIn(after + 1).get(id) && !hasReadingPast(id, after)) {
             return Long.MAX_VALUE;
         }
         long slide = after + 1;
@@ -87,7 +119,10 @@ public final class Sightings {
 
     /** A key's last slide in [from, through], or Long.MIN_VALUE. */
     long last(int id, long from, long through) {
-        for (long slide = through; slide >= from && store.keys().hasReadingPast(id, from - 1); slide--) {
+        if (from > through || !hasReadingPast(id, from - 1)) {
+            return Long.MIN_VALUE;
+        }
+        for (long slide = through; slide >= from; slide--) {
             if (keysIn(slide).get(id)) {
                 return slide;
             }

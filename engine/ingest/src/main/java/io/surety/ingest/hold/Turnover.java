@@ -31,14 +31,16 @@ final class Turnover {
         return copy;
     }
 
-    void cameOn(long slide) {
-        changes.addTo(slide, 1);
-        newcomers.addTo(slide, 1);
-    }
-
-    void cameBack(long stoppedIn, long slide) {
-        changes.addTo(stoppedIn, -1);
-        changes.addTo(slide, 1);
+    /** @param cameBack by the slide that they stopped in */
+    void cameOn(long slide, int newKeys, Long2IntMap cameBack) {
+        if (newKeys > 0) {
+            changes.addTo(slide, newKeys);
+            newcomers.addTo(slide, newKeys);
+        }
+        for (Long2IntMap.Entry some : cameBack.long2IntEntrySet()) {
+            changes.addTo(some.getLongKey(), -some.getIntValue());
+            changes.addTo(slide, some.getIntValue());
+        }
     }
 
     Long2IntSortedMap newcomers() {

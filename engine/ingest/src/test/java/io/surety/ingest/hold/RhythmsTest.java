@@ -38,7 +38,9 @@ class RhythmsTest {
                 int id = store.keys().find(batch, row);
                 Known last = expected.get(id);
                 boolean known = last != null && last.lastSlide > store.floor();
-                expected.put(id, new Known(slide, known ? last.rhythm.after(slide - last.lastSlide) : Rhythm.NONE));
+                expected.put(
+                        id,
+                        new Known(slide, known ? Rhythm.of(last.rhythm.after(slide - last.lastSlide)) : Rhythm.NONE));
                 repeats += known ? 1 : 0;
             }
             for (int id = 0; id < store.keys().idLimit(); id++) {

@@ -205,6 +205,11 @@ public final class BlockStore implements BlockSource {
         return readings;
     }
 
+    /** A bit for each key id that has a reading past a slide. */
+    public long[] keysPast(long slide) {
+        return keys.newest().keysPast(slide, keys.idLimit());
+    }
+
     /** How many open slides have readings. */
     public int openSlides() {
         return open.size();

@@ -1,5 +1,7 @@
 package io.surety.storage.block;
 
+import io.surety.kernels.Kernels;
+import io.surety.kernels.Marks;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
@@ -59,6 +61,19 @@ final class NewestTimes {
 
     boolean hasReadingPast(int id, long slide) {
         return timesMs[id] >= BlockColumns.startMs(slide + 1) || isDeferredFrom(id, BlockColumns.startMs(slide + 1));
+    }
+
+    /** A bit for each id that {@link #hasReadingPast} a slide. */
+    long[] keysPast(long slide, int idLimit) {
+        long[] bits = new long[Marks.wordsOf(idLimit)];
+        Kernels.best().markBetween(timesMs, idLimit, BlockColumns.startMs(slide + 1), Long.MAX_VALUE, bits);
+        for (DenseRows rows : deferring) {
+            int words = rows.slide() > slide ? Math.min(bits.length, rows.keyBits().length) : 0;
+            for (int word = 0; word < words; word++) {
+                bits[word] |= rows.keyBits()[word];
+            }
+        }
+        return bits;
     }
 
     /** It is false, whatever the time, in a slide that defers and has the key. */
