@@ -164,7 +164,7 @@ public final class SlideReadings {
      * that it left. Unless it has old tiles, each is charged no more than a listed one.
      */
     public int addWhileNew(ReadingBatch batch, int from, int to, int[] keyIds, HashKeyTable keys) {
-        if (from >= to) {
+        if (from >= to || keyIds[from] == HashKeyTable.ABSENT) {
             return from;
         }
         changing();
