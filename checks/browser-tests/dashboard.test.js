@@ -143,7 +143,8 @@ test("the page says when a node is down and when its own is cut off, and moves o
   await see("#problems", `${cluster.nodes[2].id} is unreachable`);
   await see("#events tr", new RegExp(`\\d\\d:\\d\\d:\\d\\d${cluster.nodes[2].id}stopped answering`));
   process.kill(cluster.nodes[1].pid, "SIGKILL");
-  await see("#problems", /has not caught up.*majority/);
+  await see("#problems", /^This node cannot reach a majority of the nodes, so it saves no readings .* \w+ and \w+\.$/);
+  assert.equal(await page.locator("#problems li").count(), 1);
   await logged(/WARN.*not caught up/, loggedBefore);
   assert.match(cluster.log(0), /the controller added task takings: requested[^]*WARN.*not caught up/);
   process.kill(cluster.nodes[0].pid, "SIGKILL");

@@ -157,6 +157,27 @@ class PastTest {
     }
 
     @Test
+    void aRestoredTableIsInDoubtUntilItIsConfirmed() {
+        apply(TABLE.formatted(1));
+        clock(T);
+        clock(T + 5);
+        BackupMachine operator = new BackupMachine(simulation);
+        operator.backUp(cluster);
+        IntStream.range(0, 3).forEach(node -> cluster.machine(node).kill());
+        cluster = operator.restore(3);
+        clock(T + 10);
+
+        assertThat(open(asOf(T * 1000)).doubts()).isEmpty();
+        PastQuery current = new PastQuery.Rows(null, List.of());
+        assertThat(open(current).doubts()).map(PastLines.Doubt::cause).containsExactly("restored_table");
+        insist(gateway -> gateway.ticket()
+                .thenCompose(ticket -> gateway.confirmTable("s", ticket))
+                .thenApply(_ -> true));
+        clock(T + 20);
+        assertThat(open(current).doubts()).isEmpty();
+    }
+
+    @Test
     void tooManyAreRefusedUntilOneIsClosedOrAbandoned() {
         apply(STREAM.formatted("", 1, KEPT));
         clock(T);

@@ -3,7 +3,9 @@ package io.surety.mesh;
 import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.storage.MissingSlidesException;
 import java.io.IOException;
+import java.util.function.Supplier;
 
 /** For work whose state can be thrown away, so that an unexpected exception in it need not halt the node. */
 public final class Defects {
@@ -30,5 +32,16 @@ public final class Defects {
                 ErrorCode.INTERNAL, detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)));
         platform.reportDefect(failure.detail(), defect);
         return failure;
+    }
+
+    /** Runs a read, which changes nothing, and makes a refusal of any defect in it. */
+    public static <T> T containRead(Platform platform, Object feed, Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (SuretyException | MissingSlidesException expected) {
+            throw expected;
+        } catch (RuntimeException defect) {
+            throw contain(platform, "a read of " + feed, defect);
+        }
     }
 }

@@ -71,6 +71,11 @@ public final class Past implements AutoCloseable {
         return gap.matches() ? Optional.of(new Gap(timeOf(gap.group(1)), timeOf(gap.group(2)))) : Optional.empty();
     }
 
+    /** The other reasons why they may lack something, as JSON like a result's {@code quality.doubts}. */
+    public Optional<String> doubts() {
+        return Optional.ofNullable(http.getHeaderField("Surety-Doubts"));
+    }
+
     @Override
     public void close() {
         http.disconnect();

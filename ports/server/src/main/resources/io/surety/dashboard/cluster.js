@@ -53,6 +53,14 @@ export function showCluster(status) {
   show("decisions", table(["time", "decision", "cause"], decisions, "None yet."));
 }
 
+/** One sentence if this node reaches no majority. Every other problem then follows from that. */
+export function lostMajority(status) {
+  if (!status.reasons.some((reason) => reason.endsWith("is cut off from the majority of nodes"))) return null;
+  const away = status.nodes.filter((node) => node.state === "unreachable").map((node) => node.id);
+  const names = away.length > 5 ? `the ${away.length} that are unreachable` : new Intl.ListFormat("en").format(away) || "the others";
+  return `This node cannot reach a majority of the nodes, so it saves no readings and gives no results until you start or reconnect ${names}.`;
+}
+
 export function problems(status) {
   const unreachable = status.nodes.filter((node) => node.state === "unreachable");
   return [

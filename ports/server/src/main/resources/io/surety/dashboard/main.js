@@ -1,11 +1,13 @@
 // Refreshes each part of the page at its own pace, and never lets what is old pass for what is current.
 
 import * as api from "./api.js";
-import { problems, showCluster } from "./cluster.js";
+import { lostMajority, problems, showCluster } from "./cluster.js";
 import { html, note, show } from "./dom.js";
 import { moveOn } from "./failover.js";
 import { time } from "./format.js";
 import { drawHistory } from "./history.js";
+import { drawLookUp } from "./lookup.js";
+import { offerQuery } from "./query.js";
 import { showNoRecord, showRecord } from "./record.js";
 import { arrive, choice, choosing } from "./session.js";
 import { askForToken, onSignIn, signedOut } from "./signin.js";
@@ -61,7 +63,11 @@ function taskPanel(id, pauseMs, draw, choices = []) {
 const left = await arrive();
 if (left) show("moved", `Moved here at ${time(Date.now())}, since ${left} stopped answering.`);
 
-const panels = [taskPanel("history", 1000, (task) => drawHistory(task, status.cluster)), taskPanel("top", 5000, drawTop, ["by", "order", "key"])];
+const panels = [
+  taskPanel("history", 1000, (task) => drawHistory(task, status.cluster)),
+  taskPanel("top", 5000, drawTop, ["by", "order", "key"]),
+  taskPanel("recent", 5000, (task, choices) => drawLookUp(task, choices, manifest, status), ["key"]),
+];
 // Without a controller neither of these is to be had, and the status says so.
 const hurryManifest = repeat(10_000, async () => (manifest = await api.manifest()), () => {});
 const hurryRecord = repeat(10_000, showRecord, showNoRecord);
@@ -70,10 +76,14 @@ function showStatus() {
   const name = choice().get("task");
   chosen = name ? status.tasks.find((task) => task.name === name) : status.tasks[0];
   const unknown = name && !chosen && status.controller !== null ? [`There is no task ${name}.`] : [];
-  showProblems([...holds(status.streams), ...problems(status), ...webhookProblems(status), ...unknown]);
+  const cutOff = lostMajority(status);
+  showProblems(cutOff ? [cutOff] : [...holds(status.streams), ...problems(status), ...webhookProblems(status), ...unknown]);
   panels.forEach((follow) => follow());
   document.querySelectorAll(".task").forEach((section) => (section.hidden = !chosen));
   document.querySelectorAll(".chosen").forEach((title) => (title.textContent = chosen?.name ?? ""));
+  document.getElementById("looked-up").hidden = !chosen || !choice().get("key");
+  show("key", choice().get("key") ?? "");
+  show("sql", manifest.tasks[chosen?.name]?.sql ?? "");
   showStreams(status.streams);
   showWebhooks(status);
   if (status.controller === null) show("tasks", note("Unknown while there is no controller."));
@@ -105,6 +115,7 @@ repeat(STATUS_PAUSE_MS, refresh, async (failure) => {
 
 const hurryAll = () => jobs.forEach((hurry) => hurry());
 
+offerQuery(() => ({ sql: manifest.tasks[chosen?.name]?.sql, newest: chosen?.newest ?? undefined }));
 onSignIn(hurryAll);
 document.addEventListener("visibilitychange", hurryAll);
 

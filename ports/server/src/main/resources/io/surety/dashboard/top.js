@@ -8,6 +8,11 @@ import { choosing } from "./session.js";
 const doubtText = ({ cause, source, from, to }) =>
   `; in doubt (${cause.replaceAll("_", " ")}${source ? `: ${source}` : ""}) from ${timestamp(from)} to ${timestamp(to)}`;
 
+export function labelOf({ level, complete, gap, doubts = [] }) {
+  const lacking = gap ? `; a restore gave up the readings from ${timestamp(gap[0])} to ${timestamp(gap[1])}` : "";
+  return `${level}${complete ? "" : ", with some rows withheld"}${lacking}${doubts.map(doubtText).join("")}`;
+}
+
 const ROWS = 12;
 
 let known = { task: null, types: {} };
@@ -23,7 +28,7 @@ function cell(value, type) {
 }
 
 /** A key of several columns is typed with commas between them, and a comma inside one as \, is. */
-const keyParts = (key) => key.split(/(?<!\\),/).map((part) => ["key", part.trim().replaceAll("\\,", ",")]);
+export const keyParts = (key) => key.split(/(?<!\\),/).map((part) => ["key", part.trim().replaceAll("\\,", ",")]);
 
 export async function drawTop(task, choice) {
   if (task.newest === null) return [note("No result yet.")];
@@ -40,13 +45,11 @@ export async function drawTop(task, choice) {
     return html("a", { href }, column === by ? `${column} ${order === "asc" ? "↑" : "↓"}` : column);
   });
   const rows = result.rows.map((row) => row.map((value, column) => cell(value, result.types[result.columns[column]])));
-  const { level, complete, gap, doubts = [] } = result.quality;
-  const lacking = gap ? `; a restore gave up the readings from ${timestamp(gap[0])} to ${timestamp(gap[1])}` : "";
-  const label = `${level}${complete ? "" : ", with some rows withheld"}${lacking}${doubts.map(doubtText).join("")}`;
+  const { complete } = result.quality;
   const stale = task.lag_seconds > 1 ? [note(toned("warn", `These rows are ${task.lag_seconds} s behind.`))] : [];
   return [
     ...stale,
     table(headings, rows, key ? `This result has no row for ${key}${complete ? "" : ", which may be withheld"}.` : "This result has no rows."),
-    note(`${result.rows.length} of ${number(result.row_count)} rows${key ? ` for ${key}` : ""} at ${time(result.window_end * 1000)}, ${label}`),
+    note(`${result.rows.length} of ${number(result.row_count)} rows${key ? ` for ${key}` : ""} at ${time(result.window_end * 1000)}, ${labelOf(result.quality)}`),
   ];
 }

@@ -75,6 +75,7 @@ class PastTest {
         cluster.gateways.get(1).onRead = (_, _) -> failedFuture(SuretyException.unavailable("cut off"));
         try (Past past = Past.of(cluster.urls(), "t").key("a b").rows(Instant.ofEpochMilli(-1_500))) {
             assertThat(past.gap()).contains(new Past.Gap(Instant.ofEpochSecond(12), Instant.ofEpochSecond(15)));
+            assertThat(past.doubts()).contains("[{\"cause\":\"stop\",\"source\":\"s\",\"from\":3,\"to\":4}]");
             assertThat(past.next()).contains(LINE);
             assertThat(past.next()).isEmpty();
         }
@@ -96,21 +97,26 @@ class PastTest {
     private void answerWith(Supplier<CompletableFuture<byte[]>> afterTheLine) {
         cluster.gateways.forEach(gateway -> gateway.onRead = (_, query) -> {
             asked.add(query);
-            return completedFuture(new PastLines(1, 0, new PastLines.Gap(12, 15), new Subscription() {
-                private boolean begun;
+            return completedFuture(new PastLines(
+                    1,
+                    0,
+                    new PastLines.Gap(12, 15),
+                    List.of(new PastLines.Doubt("stop", "s", 3, 4)),
+                    new Subscription() {
+                        private boolean begun;
 
-                @Override
-                public CompletableFuture<byte[]> next() {
-                    boolean first = !begun;
-                    begun = true;
-                    return first ? completedFuture((LINE + "\n").getBytes(UTF_8)) : afterTheLine.get();
-                }
+                        @Override
+                        public CompletableFuture<byte[]> next() {
+                            boolean first = !begun;
+                            begun = true;
+                            return first ? completedFuture((LINE + "\n").getBytes(UTF_8)) : afterTheLine.get();
+                        }
 
-                @Override
-                public void close() {
-                    closed.complete(true);
-                }
-            }));
+                        @Override
+                        public void close() {
+                            closed.complete(true);
+                        }
+                    }));
         });
     }
 

@@ -62,7 +62,7 @@ final class PastRange {
         return key.stream().map(value -> value.replaceAll("%2[Cc]", ",")).toArray(String[]::new);
     }
 
-    /** Starts to read a stream or table, and tells the user of any gap. */
+    /** Starts to read a stream or table, and tells the user of any gap or doubt. */
     Past open(ClusterApi api, String name) throws InterruptedException {
         if (from == null ? until != null : asOf != null) {
             throw new IllegalArgumentException("give --from and --until for readings, or --as-of for a table's rows");
@@ -77,6 +77,9 @@ final class PastRange {
         past.gap()
                 .ifPresent(gap -> System.err.println("Warning: some of what " + name + " saved from " + gap.from()
                         + " to " + gap.to() + " was lost, and is missing here."));
+        past.doubts()
+                .ifPresent(doubts ->
+                        System.err.println("Warning: " + name + " may lack some rows, being in doubt: " + doubts));
         return past;
     }
 }

@@ -3,11 +3,12 @@ package io.surety.cluster.past;
 import io.surety.api.PastLines;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.Doubt;
+import io.surety.control.catalog.StreamEntry;
 import io.surety.ingest.past.Wanted;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The time that restores and removals have given up, as far as it matters to a read. */
+/** The time that restores and removals have given up, or that is in doubt, as far as it matters to a read. */
 final class LostTime {
     private LostTime() {}
 
@@ -21,6 +22,14 @@ final class LostTime {
                 : new PastLines.Gap(
                         gaps.stream().mapToLong(Backups.Gap::from).min().orElseThrow(),
                         gaps.stream().mapToLong(Backups.Gap::to).max().orElseThrow());
+    }
+
+    static List<PastLines.Doubt> doubts(Backups backups, StreamEntry stream, Wanted wanted) {
+        return backups.doubts().stream()
+                .filter(doubt -> doubt.subject() == stream.id() && doubt.cause().isOfASource())
+                .filter(doubt -> doubt.from() < wanted.through() && wanted.after() < doubt.lastResult(1))
+                .map(doubt -> new PastLines.Doubt(doubt.cause().wireName(), stream.name(), doubt.from(), doubt.to()))
+                .toList();
     }
 
     /** How many gaps a stream has. Each new one may have given some slides other readings. */

@@ -24,7 +24,7 @@ final class PageFetcher {
     /** Longer than a failover or a move keeps all of a partition's replicas from answering. */
     private static final long STALLED_MS = 10_000;
 
-    static final long PATIENCE_MS = 300;
+    private static final long PATIENCE_MS = 300;
     private static final long RETRY_MS = 100;
     /** So many pages make a small answer, or the start of a large one. */
     private static final int BRIEF_PAGES = 16;

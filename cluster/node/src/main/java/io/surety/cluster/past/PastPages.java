@@ -1,7 +1,6 @@
 package io.surety.cluster.past;
 
 import io.surety.cluster.services.NodeServices;
-import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.ingest.past.PageRows;
 import io.surety.ingest.past.Place;
@@ -12,13 +11,11 @@ import io.surety.platform.Clock;
 import io.surety.platform.Platform;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
-import io.surety.storage.MissingSlidesException;
-import java.util.function.Supplier;
 
 /** A replica's side of a read. Used on the replica's loop. */
 public final class PastPages {
     /** A page holds its worker, disk reads included, for about this long. */
-    static final long PAGE_MS = 3;
+    private static final long PAGE_MS = 3;
 
     private PastPages() {}
 
@@ -44,22 +41,12 @@ public final class PastPages {
         Place[] next = {request.place()};
         byte[][] encoded = new byte[1][0];
         Runnable fill = () -> {
-            next[0] = contained(platform, request.blocks(), () -> partition.readBack(wanted, request.place(), rows));
+            next[0] = Defects.containRead(
+                    platform, request.blocks(), () -> partition.readBack(wanted, request.place(), rows));
             encoded[0] = rows.batch().encode();
         };
         long restMs = services.pace().restAfterReading(platform.cpu().timeNanos(fill, true) / 1e6, request.brief());
         return new PastCalls.Page(floor, next[0], encoded[0], restMs);
-    }
-
-    /** A read changes nothing, so a defect in one need not halt the node. */
-    static <T> T contained(Platform platform, FeedId feed, Supplier<T> read) {
-        try {
-            return read.get();
-        } catch (SuretyException | MissingSlidesException expected) {
-            throw expected;
-        } catch (RuntimeException defect) {
-            throw Defects.contain(platform, "a read of " + feed, defect);
-        }
     }
 
     private static StreamSchema schemaFor(Partition partition, Wanted wanted) {

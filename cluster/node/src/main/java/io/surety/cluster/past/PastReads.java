@@ -145,6 +145,7 @@ public final class PastReads {
                 stream.id(),
                 stream.start() == null ? PastLines.UNSTARTED : wanted.untilMs(),
                 LostTime.of(state.map().backups(), stream.id(), wanted),
+                LostTime.doubts(state.map().backups(), stream, wanted),
                 read);
     }
 }

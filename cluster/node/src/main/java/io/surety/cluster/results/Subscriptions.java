@@ -2,7 +2,6 @@ package io.surety.cluster.results;
 
 import io.surety.api.ResultQuery;
 import io.surety.api.Subscription;
-import io.surety.cluster.past.KeyRows;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ControlState;

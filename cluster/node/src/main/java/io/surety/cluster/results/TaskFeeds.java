@@ -1,6 +1,5 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.past.KeyRows;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.tree.PartitionPoll;
 import io.surety.cluster.tree.Poller;

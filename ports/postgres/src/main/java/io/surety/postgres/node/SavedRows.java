@@ -16,6 +16,8 @@ import io.surety.postgres.wire.SqlState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A slice of a stream or table, read as over HTTP, and so under the same limits. */
@@ -79,12 +81,19 @@ final class SavedRows implements ResultSource.Lines {
         if (past.streamId() != source.id()) {
             throw SqlState.NO_TABLE.because(source.name() + " was deleted, and another now has its name");
         }
-        PastLines.Gap gap = past.gap();
-        return gap == null
-                ? await(past.lines().next())
-                : (WARNING + "some of what " + source.name() + " saved from " + Instant.ofEpochSecond(gap.from())
-                                + " to " + Instant.ofEpochSecond(gap.to()) + " was lost, and is missing here")
-                        .getBytes(UTF_8);
+        String warning = Stream.concat(
+                        Stream.ofNullable(past.gap())
+                                .map(gap -> "some of what " + source.name() + " saved" + span(gap.from(), gap.to())
+                                        + " was lost, and is missing here"),
+                        past.doubts().stream()
+                                .map(doubt -> source.name() + " may lack rows, being in doubt (" + doubt.cause() + ")"
+                                        + span(doubt.from(), doubt.to())))
+                .collect(Collectors.joining("; "));
+        return warning.isEmpty() ? await(past.lines().next()) : (WARNING + warning).getBytes(UTF_8);
+    }
+
+    private static String span(long from, long to) {
+        return " from " + Instant.ofEpochSecond(from) + " to " + Instant.ofEpochSecond(to);
     }
 
     @Override

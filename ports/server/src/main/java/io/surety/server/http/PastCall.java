@@ -6,9 +6,11 @@ import io.surety.api.Gateway;
 import io.surety.api.PastLines;
 import io.surety.api.PastQuery;
 import io.surety.api.Subscription;
+import io.surety.query.Json;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +44,20 @@ record PastCall(Gateway gateway) {
     private CompletableFuture<Reply> read(Request request, PastQuery query) {
         boolean progress = request.parameters().flag("progress");
         return gateway.read(request.name(), query)
-                .thenApply(past -> new Reply.Lines(
-                        progress ? new Ended(past.lines()) : past.lines(), headersOf(past.gap()), progress));
+                .thenApply(past ->
+                        new Reply.Lines(progress ? new Ended(past.lines()) : past.lines(), headersOf(past), progress));
     }
 
-    private static Map<String, String> headersOf(PastLines.@Nullable Gap gap) {
-        return gap == null ? Map.of() : Map.of("Surety-Gap", "[" + gap.from() + "," + gap.to() + "]");
+    private static Map<String, String> headersOf(PastLines past) {
+        Map<String, String> headers = new TreeMap<>();
+        PastLines.Gap gap = past.gap();
+        if (gap != null) {
+            headers.put("Surety-Gap", "[" + gap.from() + "," + gap.to() + "]");
+        }
+        if (!past.doubts().isEmpty()) {
+            headers.put("Surety-Doubts", Json.MAPPER.writeValueAsString(past.doubts()));
+        }
+        return headers;
     }
 
     private static @Nullable Long timeMs(Parameters parameters, String name, RoundingMode rounding) {

@@ -1,10 +1,11 @@
-package io.surety.cluster.past;
+package io.surety.cluster.results;
 
 import io.surety.cluster.services.NodeServices;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
+import io.surety.mesh.Defects;
 import io.surety.mesh.Method;
 import io.surety.operators.rows.ItemShare;
 import io.surety.platform.Clock;
@@ -20,8 +21,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads one key's part of a partition's stored rows. The replica picks it out, so no other row is sent or kept. */
-public final class KeyRows {
+final class KeyRows {
     private static final int READ_BYTES = 256 << 10;
+    /** A request holds its worker for about this long. */
+    private static final long STEP_MS = 3;
+
+    private static final long PATIENCE_MS = 300;
 
     private record Request(FeedId rows, HashRange share, long after) {}
 
@@ -44,7 +49,7 @@ public final class KeyRows {
 
     private KeyRows() {}
 
-    public static void serve(NodeServices services) {
+    static void serve(NodeServices services) {
         services.links()
                 .rpc()
                 .serve(
@@ -57,17 +62,12 @@ public final class KeyRows {
     }
 
     /** At least one slide past {@code after}, which some replica is known to hold; or none, if even this part of it is large. */
-    public static CompletableFuture<Span> read(
-            NodeServices services, Loop loop, FeedId rows, HashRange share, long after) {
+    static CompletableFuture<Span> read(NodeServices services, Loop loop, FeedId rows, HashRange share, long after) {
         return Async.then(
                 loop,
                 services.links()
                         .rpc()
-                        .askAny(
-                                services.control().replicas(rows),
-                                PageFetcher.PATIENCE_MS,
-                                READ,
-                                new Request(rows, share, after)),
+                        .askAny(services.control().replicas(rows), PATIENCE_MS, READ, new Request(rows, share, after)),
                 answer -> Async.after(loop, answer.value().restMs, answer.value().span));
     }
 
@@ -82,7 +82,7 @@ public final class KeyRows {
         Span[] picked = new Span[1];
         long nanos = platform.cpu()
                 .timeNanos(
-                        () -> picked[0] = PastPages.contained(
+                        () -> picked[0] = Defects.containRead(
                                 platform,
                                 request.rows,
                                 () -> pick(
@@ -96,7 +96,7 @@ public final class KeyRows {
     }
 
     private static Span pick(Clock clock, Feed feed, ItemShare share, long after, long held) {
-        long endMs = clock.monotonicMs() + PastPages.PAGE_MS;
+        long endMs = clock.monotonicMs() + STEP_MS;
         List<Span.Item> items = new ArrayList<>();
         long through = after;
         long bytes = 0;
