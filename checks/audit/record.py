@@ -2,6 +2,8 @@
 
 import json
 import threading
+import zlib
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple, get_args
@@ -22,6 +24,16 @@ class Reading(NamedTuple):
     @property
     def identity(self) -> tuple[int, int, int]:
         return self.time_ms, self.home, self.plug
+
+
+def tally(readings: Iterable[Reading]) -> dict[str, list[int]]:
+    """For each epoch second, how many readings it has, and a digest of them in any order."""
+    seconds: dict[str, list[int]] = {}
+    for reading in readings:
+        sums = seconds.setdefault(str(reading.time_ms // 1000), [0, 0])
+        sums[0] += 1
+        sums[1] += zlib.crc32(repr(tuple(reading)).encode())
+    return seconds
 
 
 @dataclass
@@ -163,6 +175,20 @@ class Excerpt(Call):
     limit: int
     key: list[int | str]
     skips_empty: bool
+
+
+@dataclass
+class ReadBack(Call):
+    """The checked stream's readings of some seconds, as their `tally`. The body holds only an error."""
+
+    first: int
+    until: int
+    home: int | None
+    seconds: dict[str, list[int]]
+
+    @property
+    def is_whole(self) -> bool:
+        return self.status == 200 and not self.body
 
 
 @dataclass
@@ -423,7 +449,7 @@ RefusalEvent = Stray | Kept | Counters
 UsualEvent = (
     Batch | Send | Status | Subscription | Span | Generated | Fault | CutOff | Survivable | OldDisk | Recovery | Exit
 )
-Event = UsualEvent | WideEvent | ReplayEvent | ScriptEvent | ProbeEvent | RefusalEvent | Pulses | Metered
+Event = UsualEvent | WideEvent | ReplayEvent | ScriptEvent | ProbeEvent | RefusalEvent | Pulses | Metered | ReadBack
 
 
 class Recorder:

@@ -24,6 +24,7 @@ from audit.load.calls import SEND_AGAIN, call
 from audit.load.decisions import Decisions
 from audit.load.excerpts import excerpts
 from audit.load.fleet import TICKS_A_SECOND, Fleet, HotFleet, SiteFleet, Swarm
+from audit.load.historian import Historian
 from audit.load.mqtt import Publisher, read_kept
 from audit.load.operator import Operator
 from audit.load.replay import Replayer
@@ -65,6 +66,9 @@ class Clients:
         ]
         self._first_slide = self._apply()
         self._subscribers = self._subscribe()
+        self._historian = Historian(urls, self.recorder, seed, self._first_slide)
+        if not old_build:
+            self._historian.start()
         self._mqtt = Publisher(old_build) if wide else None
         fleets: dict[str, Fleet] = {CHECKED: self.hot_fleet or Fleet(seed)}
         fleets |= {NAMED: SiteFleet(seed + 1)} if wide else {}
@@ -127,6 +131,7 @@ class Clients:
         if wait_until(lambda: all(subscriber.newest >= last for subscriber in again), limit_s) and self._wide:
             for excerpt in excerpts(self.urls, self._first_slide, last, self._seed):
                 self.recorder.add(excerpt)
+        self._historian.finish(last, limit_s)
         self.recorder.add(Span(self._first_slide, last, list(self.urls), self._wide, bool(self.swarm)))
         for task, share in {(each.task.name, each.share) for each in again if self._wide or self._history}:
             self.recorder.add(Owed(task, share, last, since))

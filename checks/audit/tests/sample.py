@@ -4,7 +4,7 @@ import json
 from typing import Any
 
 from audit.job import KNOWN_TASKS, TASKS
-from audit.record import Batch, Event, Generated, Reading, Send, Span, Subscription
+from audit.record import Batch, Event, Generated, ReadBack, Reading, Send, Span, Subscription, tally
 
 URL = "http://node1"
 T = 1_800_000_000
@@ -41,6 +41,12 @@ def subscription(task: str, label: dict[str, object] | None = None, **changes: A
     return Subscription(URL, task, 0, "all", slow=False, opened=T, ended=T + 9, status=200, lines=lines)
 
 
+def read_back(readings: list[Reading], error: str = "", home: int | None = None) -> ReadBack:
+    return ReadBack(URL, T + 8, T + 9, 200, error and json.dumps({"error": error}), T, SLIDE, home, tally(readings))
+
+
 def record() -> list[Event]:
     sends = [send(1, T, saved=4), send(1, T + 5, duplicate=4)]
-    return [Batch(1, READINGS), *sends, Generated("saved=4"), Span(SLIDE, SLIDE, [URL]), *map(subscription, TASKS)]
+    reads = [read_back(READINGS), read_back(READINGS[:2], home=1), read_back(READINGS[:1], "unavailable")]
+    subscriptions = map(subscription, TASKS)
+    return [Batch(1, READINGS), *sends, Generated("saved=4"), Span(SLIDE, SLIDE, [URL]), *reads, *subscriptions]

@@ -24,7 +24,7 @@ from audit.record import (
     Straggler,
     Survivable,
 )
-from audit.tests.sample import READINGS, SLIDE, URL, T, record, send, subscription
+from audit.tests.sample import READINGS, SLIDE, URL, T, read_back, record, send, subscription
 
 NEW = Reading(T * 1000, 3, 1, 7000)
 ALTERED = READINGS[0]._replace(milliwatts=1)
@@ -66,6 +66,13 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
     "invalid_only_for_bad_rows": {
         "a good row": one(NEW, T, refused="invalid"),
         "NaN": one(NEW._replace(milliwatts=None), T, saved=1),
+    },
+    "the_past_is_what_was_acknowledged": {
+        "silently short": [read_back(READINGS[1:])],
+        "doubled": [read_back([*READINGS, READINGS[0]], "unavailable")],
+        "altered": [read_back([ALTERED, *READINGS[1:]])],
+        "of another home": [read_back(READINGS[2:], home=1)],
+        "gone too soon": [read_back([], "gone")],
     },
     "acknowledged_readings_count_once": {
         "lost": one(NEW, T, saved=1),
@@ -178,7 +185,7 @@ class ChecksTest(unittest.TestCase):
         self.assertEqual(breaches([*record(), CROWDED, SPREAD]), set())
 
     def test_an_empty_record_fails(self) -> None:
-        self.assertEqual(breaches([]), {"every_reading_gets_a_certain_verdict", "in_order_without_gaps"})
+        self.assertEqual(breaches([]), {"every_reading_gets_a_certain_verdict", "in_order_without_gaps", "the_past_is_what_was_acknowledged"})
 
     def test_a_result_that_never_comes_is_a_gap(self) -> None:
         self.assertEqual(breaches([Span(SLIDE, SLIDE + 1, [URL]), *record()]), {"in_order_without_gaps"})
