@@ -75,7 +75,7 @@ test("a home that is looked up has its results and readings of ten minutes chart
   await page.getByRole("button", { name: "Look up" }).click();
   await see("#recent figcaption", "<b>n</b>: 180");
   await see("#recent figcaption", "load: plug 1: 1,769.5 plug 2: 1,859.5 plug 3: 1,949.5");
-  await see("#recent", "1,697 saved in the last ten minutes.");
+  await see("#recent", "1,697 readings in the last ten minutes.");
   const paths = await page.locator("#recent path").evaluateAll((all) => all.map((path) => path.getAttribute("d")));
   const pointsAndRuns = paths.map((path) => [path.match(/[ML]/g).length, path.match(/M/g).length]);
   assert.deepEqual(pointsAndRuns, [[600, 1], [600, 1], [599, 1], [599, 1], [499, 2]]);
@@ -96,7 +96,7 @@ test("a task's SQL can be tried, and a mistake is shown at its position", async 
   const run = () => page.getByRole("button", { name: "Run" }).click();
   await page.getByRole("button", { name: "Try this SQL" }).click();
   await run();
-  await see("#answer", "2 of 2 rows in 1 results, exact");
+  await see("#answer", "2 of 2 rows from 1 result, exact");
   await see("#answer tr", /23:25:00171949.5180/);
   await picture("query");
 

@@ -185,7 +185,10 @@ class ChecksTest(unittest.TestCase):
         self.assertEqual(breaches([*record(), CROWDED, SPREAD]), set())
 
     def test_an_empty_record_fails(self) -> None:
-        self.assertEqual(breaches([]), {"every_reading_gets_a_certain_verdict", "in_order_without_gaps", "the_past_is_what_was_acknowledged"})
+        self.assertEqual(
+            breaches([]),
+            {"every_reading_gets_a_certain_verdict", "in_order_without_gaps", "the_past_is_what_was_acknowledged"},
+        )
 
     def test_a_result_that_never_comes_is_a_gap(self) -> None:
         self.assertEqual(breaches([Span(SLIDE, SLIDE + 1, [URL]), *record()]), {"in_order_without_gaps"})

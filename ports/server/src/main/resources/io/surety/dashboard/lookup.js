@@ -69,7 +69,7 @@ async function ofReadings(name, stream, now, key) {
   ];
   return [
     ...(rows.length === 0 ? [] : charts(Object.keys(stream.columns).filter(isValue), rows, from, now)),
-    note(`${number(rows.length)} saved in the last ten minutes.`),
+    note(`${number(rows.length)} readings in the last ten minutes.`),
     ...warnings.filter(Boolean).map((text) => note(toned("warn", text))),
   ];
 }
@@ -86,6 +86,6 @@ export async function drawLookUp(task, choice, known, status) {
   const streams = status.streams.filter(({ name, now }) => now !== null && hasKey(name) && task.inputs.some((input) => input.name === name));
   return Promise.all([
     panel(`Results of ${task.name}`, task.newest === null ? Promise.resolve([note("No result yet.")]) : ofResults(task, shape, key)),
-    ...streams.map(({ name, now }) => panel(`Readings of ${name}`, ofReadings(name, manifest.streams[name], now, key))),
+    ...streams.map(({ name, now }) => panel(`Saved in ${name}`, ofReadings(name, manifest.streams[name], now, key))),
   ]);
 }

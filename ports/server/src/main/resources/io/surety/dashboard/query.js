@@ -45,7 +45,7 @@ function resultsTable(results) {
   const labels = [...new Set(results.map(({ quality }) => labelOf(quality)))];
   return [
     table(["window_end", ...columns, ...globals], rows.slice(0, MOST_ROWS).map(cells), "The results have no rows."),
-    note(`${number(Math.min(rows.length, MOST_ROWS))} of ${number(rows.length)} rows in ${number(results.length)} results, ${labels.join("; ")}`),
+    note(`${number(Math.min(rows.length, MOST_ROWS))} of ${number(rows.length)} rows from ${number(results.length)} ${results.length === 1 ? "result" : "results"}, ${labels.join("; ")}`),
   ];
 }
 
