@@ -12,6 +12,7 @@ import io.surety.server.text.TextOptions.Quotes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +52,9 @@ final class CsvReadings implements TextReader {
     private long linesBeforeParser;
     private long line;
     private @Nullable QuotedLines quotedLines;
+
+    /** While it is set, it reads on from {@link #line}, and no parser has been started. */
+    private @Nullable NumberLines numberLines;
     /** The lines of a record in doubt that have yet to be refused, from {@link #line} on. */
     private @Nullable Iterator<String> doubtfulLines;
 
@@ -119,6 +123,9 @@ final class CsvReadings implements TextReader {
         while (rows.rows() < maxRows) {
             if (doubtfulLines != null) {
                 refuseDoubtfulLine(doubtfulLines);
+                continue;
+            } else if (numberLines != null) {
+                readNumbers(numberLines, maxRows - rows.rows());
                 continue;
             }
             try {
@@ -189,7 +196,38 @@ final class CsvReadings implements TextReader {
         parseFrom(first);
     }
 
+    private boolean mayHaveNumberLines() {
+        return header != null
+                && fields.plainFields.length == header.columnOfField().length
+                && NumberLines.canSplitAt(separator)
+                && (whole == null || !whole.live());
+    }
+
+    private void readNumbers(NumberLines taker, int most) throws IOException {
+        long first = line;
+        line = lines.pass(first, most, taker);
+        if (line > first) {
+            fewestFields = Math.min(fewestFields, fields.plainFields.length);
+        }
+        if (line - first < most) {
+            numberLines = null;
+            if (lines.get(line) != null) {
+                startParser(line);
+            }
+        }
+    }
+
     private void parseFrom(long first) throws IOException {
+        if (mayHaveNumberLines()) {
+            numberLines = new NumberLines(rows, fields.plainFields, separator);
+            records = Collections.emptyIterator();
+            line = first;
+        } else {
+            startParser(first);
+        }
+    }
+
+    private void startParser(long first) throws IOException {
         lines.rewindTo(first);
         linesBeforeParser = first - 1;
         CsvReader.CsvReaderBuilder builder = CsvReader.builder()
@@ -210,6 +248,9 @@ final class CsvReadings implements TextReader {
         } else if (header == null) {
             rows.cancel();
             takeHeader();
+            if (fields.lineEnds == 0 && mayHaveNumberLines()) {
+                parseFrom(line + 1);
+            }
         } else if (fields.lineEnds > 0 && options.quotes() != Quotes.TEXT) {
             endRecordOfLines(header);
         } else if (fits(header)) {

@@ -78,6 +78,17 @@ final class FieldParser {
         return problem;
     }
 
+    /** Says false if the field needs {@link #parse}. */
+    boolean parsePlain(char[] text, int from, int to, long digits, int markAt, long[] values, int row, int column) {
+        Form form = forms[column];
+        if (form.kind == ColumnType.Kind.TIMESTAMP) {
+            return times.parsePlain(text, from, to, digits, markAt, values, row);
+        }
+        return form.kind != ColumnType.Kind.VARCHAR
+                && form.numbers.parsePlain(text, from, to, digits, markAt, form.scale, values, row)
+                && Math.abs(values[row]) <= form.largest;
+    }
+
     private static @Nullable String checkText(String text) {
         String problem = ReadingBatch.problemWithText(text);
         return problem != null && Decoding.lostBytes(text)

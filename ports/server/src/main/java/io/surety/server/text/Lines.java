@@ -14,9 +14,23 @@ final class Lines extends Reader {
     static final String ENDS_DROPPED = "if curl -d has dropped the line ends, use --data-binary";
 
     private static final int FIRST_CAPACITY = 1 << 13;
+    private static final int MOST_PASSED_CHARS = 1 << 12;
 
     /** A record is not waited for any longer. It may be one long line, or a quote that never closes. */
     static final class RunOnException extends IOException {}
+
+    /** Reads a line straight from the buffer. */
+    interface Taker {
+        int DECLINED = -1;
+        int NEEDS_MORE = -2;
+
+        /**
+         * Returns where the next line starts, or one of the constants if it has done nothing.
+         *
+         * @param isLast whether no more text follows {@code end}
+         */
+        int take(char[] text, int start, int end, boolean isLast, long line);
+    }
 
     private final @Nullable Reader in;
     private char[] text;
@@ -72,6 +86,24 @@ final class Lines extends Reader {
             throw new SuretyException(
                     ErrorCode.TOO_LARGE, "line " + firstLine + " is longer than " + MAX_RECORD_CHARS + " characters");
         }
+    }
+
+    /** Passes up to so many lines from this one on, until one is declined or the text ends. Returns the next line. */
+    long pass(long first, int most, Taker taker) throws IOException {
+        keptLine = first;
+        for (boolean isLast = false; keptLine - first < most; ) {
+            int after = reachKeptLine() ? taker.take(text, start, end, isLast, keptLine) : Taker.NEEDS_MORE;
+            if (after >= 0) {
+                start = after;
+                firstLine = ++keptLine;
+                afterReturn = false;
+            } else if (after == Taker.DECLINED || isLast || end - start >= MOST_PASSED_CHARS) {
+                break;
+            } else {
+                isLast = !fill();
+            }
+        }
+        return keptLine;
     }
 
     /** Whether the text is one line with no ending. Call it first. */

@@ -69,11 +69,7 @@ final class Numbers {
         }
         int count = markAt < 0 ? to - start : to - start - 1;
         int shift = markAt < 0 ? scale : scale - (to - markAt - 1);
-        // Nineteen digits cannot wrap past zero, so a negative sum shows every overflow.
-        if (count == 0
-                || count > MAX_DIGITS
-                || digits < 0
-                || (shift > 0 && count + shift >= MAX_DIGITS)
+        if (!fits(digits, count, shift)
                 || (shift < 0 && (shift <= -MAX_DIGITS || !roundsPlainly(negative, rounding)))) {
             return parseAnyForm(text, from, to, scale, rounding, values, row);
         }
@@ -83,6 +79,27 @@ final class Numbers {
             return null;
         }
         return isDecimal(text, start, markAt, to) ? null : parseAnyForm(text, from, to, scale, rounding, values, row);
+    }
+
+    /**
+     * Takes a number whose digits have been added up, if it needs no rounding and its mark, or lack of one, raises no question.
+     *
+     * @param markAt or -1
+     */
+    boolean parsePlain(char[] text, int from, int to, long digits, int markAt, int scale, long[] values, int row) {
+        boolean negative = text[from] == '-';
+        int count = to - from - (negative ? 1 : 0) - (markAt < 0 ? 0 : 1);
+        int shift = markAt < 0 ? scale : scale - (to - markAt - 1);
+        if (shift < 0 || !fits(digits, count, shift) || !(markAt < 0 ? wholeNoted : text[markAt] == plainMark)) {
+            return false;
+        }
+        values[row] = (negative ? -digits : digits) * POWERS_OF_TEN[shift];
+        return true;
+    }
+
+    /** Nineteen digits cannot wrap past zero, so a negative sum shows every overflow. */
+    private static boolean fits(long digits, int count, int shift) {
+        return count > 0 && count <= MAX_DIGITS && digits >= 0 && (shift <= 0 || count + shift < MAX_DIGITS);
     }
 
     private boolean isDecimal(char[] text, int start, int markAt, int to) {

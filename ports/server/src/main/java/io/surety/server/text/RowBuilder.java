@@ -255,6 +255,18 @@ final class RowBuilder {
         filled++;
     }
 
+    /** As {@link #set}, for a text that is known to have nothing but a sign, digits and a point. See {@link Numbers#parsePlain}. */
+    void setNumber(int column, char[] text, int from, int to, long digits, int markAt) {
+        if (keepText
+                || filledIn[column] == begun
+                || !parser.parsePlain(text, from, to, digits, markAt, readings.longs(column), reading, column)) {
+            set(column, text, from, to);
+        } else {
+            filledIn[column] = begun;
+            filled++;
+        }
+    }
+
     /** If not, a row that leaves it out has null there, whatever else it has: its sender may be older than the column. */
     boolean requires(int column) {
         return column < schema.requiredColumns();

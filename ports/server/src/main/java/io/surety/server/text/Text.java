@@ -1,5 +1,8 @@
 package io.surety.server.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.surety.protocol.SuretyException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -54,6 +57,26 @@ public record Text(TextReader.Format format, Content content, long bytes, TextOp
 
     /** False only if it surely has none. This takes a small part of the time that a survey does. */
     boolean mayHave(char wanted) {
+        // In UTF-8, and in whatever a byte-order mark can name, a character of ASCII shows as its byte.
+        return (wanted > Byte.MAX_VALUE || !options.charset().equals(UTF_8) || mayHaveByte(wanted))
+                && decodesTo(wanted);
+    }
+
+    private boolean mayHaveByte(char wanted) {
+        try (InputStream in = content.open()) {
+            byte[] buffer = new byte[SEARCH_CHARS];
+            for (int count = in.read(buffer); count >= 0; count = in.read(buffer)) {
+                if (new String(buffer, 0, count, ISO_8859_1).indexOf(wanted) >= 0) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException | SuretyException _) {
+            return true;
+        }
+    }
+
+    private boolean decodesTo(char wanted) {
         try (InputStream in = content.open()) {
             Reader text = Decoding.rows(in, options.charset());
             char[] buffer = new char[SEARCH_CHARS];

@@ -81,6 +81,16 @@ final class Times {
         return lastProblem;
     }
 
+    /** See {@link Numbers#parsePlain}. */
+    boolean parsePlain(char[] text, int from, int to, long digits, int markAt, long[] timesMs, int row) {
+        if (!format.isIso() || !numbers.parsePlain(text, from, to, digits, markAt, unitScale, timesMs, row)) {
+            return false;
+        }
+        lastLength = 0;
+        repeatMs = 0;
+        return true;
+    }
+
     /** A period, as utilities' exports give it, stands for its start. */
     private @Nullable String parsePeriod(char[] text, int from, int to, long[] timesMs, int row, String otherwise) {
         String period = to - from > MAX_CHARS ? "" : new String(text, from, to - from);
