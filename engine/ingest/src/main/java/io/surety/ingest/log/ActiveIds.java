@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * costs a cache miss, so it keeps a bit for each id that is known to be good for some time yet. Not replicated.
  */
 public final class ActiveIds {
-    /** The bits serve for so many slides. */
-    private static final int MARGIN_SLIDES = 32;
-
     private final BlockStore store;
     private @Nullable HashKeyTable marked;
 
@@ -56,9 +53,11 @@ public final class ActiveIds {
 
     @SuppressWarnings("ReferenceEquality") // A snapshot brings another table.
     private void prepareFor(long slide) {
-        if (marked != keys() || Math.max(slide, floor()) > pastSlide) {
+        long least = Math.max(slide, floor());
+        if (marked != keys() || least > pastSlide) {
             marked = keys();
-            pastSlide = Math.max(slide, floor()) + MARGIN_SLIDES;
+            // The bits then serve for half of the stream's memory, and most keys are sure to get one.
+            pastSlide = Math.max(least, least / 2 + store.closedThrough() / 2);
             marks = new long[0];
         }
         int words = Math.ceilDiv(keys().idLimit(), Long.SIZE);
