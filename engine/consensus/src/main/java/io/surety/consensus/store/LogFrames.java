@@ -59,7 +59,7 @@ final class LogFrames {
 
     static void addChecksum(ByteWriter frame) {
         ByteBuffer bytes = view(frame);
-        bytes.putInt(0, Crc32c.of(bytes.array(), HEADER_BYTES, bytes.getInt(Integer.BYTES)));
+        bytes.putInt(0, Crc32c.of(frame.reserve(0), HEADER_BYTES, bytes.getInt(Integer.BYTES)));
     }
 
     private static ByteBuffer view(ByteWriter frame) {
