@@ -340,7 +340,7 @@ final class Lane {
                             written.bytes(),
                             seen.sighting(),
                             seen.asked() >= flight.sightingRequest,
-                            written.numbered() > 0 || ids.areWanted()),
+                            written.numbered() > 0 || ids.areWantedFor(flight.batch)),
                     reply -> receive(flight, attempt, written, node, reply));
         }
     }

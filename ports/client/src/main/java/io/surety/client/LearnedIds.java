@@ -25,14 +25,22 @@ final class LearnedIds {
     private static final int ID_MASK = (1 << ID_BITS) - 1;
     private static final int PARTITION_SHIFT = SECOND_BITS + ID_BITS;
 
+    /** If its keys do not fit, it sends them all for so long. A batch with many strangers costs both ends more than one with no ids. */
+    private static final long CROWDED_SECONDS = 3600;
+
     /** What is fetched for so many rows is still in the cache when it is used. */
     private static final int STEP_ROWS = 256;
 
     private final StreamSchema schema;
     private final NumberedWriter writer;
-    private final Leases leases;
+    private final long mostBytes;
     private final long secret = ThreadLocalRandom.current().nextLong();
     private final long[] hashes = new long[STEP_ROWS];
+    private Leases leases;
+
+    /** Until this second, by the readings, keys without handles are neither looked up nor learned. */
+    private long crowdedUntil = Long.MIN_VALUE;
+
     private long leaseSeconds;
     private int[] ids = {};
     private long[] digests = {};
@@ -44,6 +52,7 @@ final class LearnedIds {
     LearnedIds(StreamSchema schema, long mostBytes) {
         this.schema = schema;
         writer = new NumberedWriter(schema);
+        this.mostBytes = mostBytes;
         leases = new Leases(mostBytes);
         follow(schema);
     }
@@ -54,12 +63,13 @@ final class LearnedIds {
         leaseSeconds = schema.ofTable() ? 0 : Math.min(keptSeconds * 3 / 4, SECOND_MASK / 2);
     }
 
-    boolean areWanted() {
-        return leaseSeconds > 1;
+    boolean areWantedFor(Outgoing batch) {
+        long timeMs = batch.readings.longs(schema.timeColumn())[0];
+        return leaseSeconds > 1 && (batch.hasHandles() || Math.floorDiv(timeMs, 1000) >= crowdedUntil);
     }
 
     Written encode(Outgoing batch, int partition) {
-        if (!areWanted()) {
+        if (!areWantedFor(batch)) {
             return withKeys(batch);
         }
         int rows = batch.size();
@@ -113,9 +123,12 @@ final class LearnedIds {
             KeyHandle handle = batch.handleOf(row);
             if (handle != null) {
                 handle.lease = lease;
-            } else {
+            } else if (lease == 0 || second >= crowdedUntil) {
                 hashKeys(batch.readings, row, row + 1, secret, hashes, 0);
-                leases.put(hashes[0], lease, other -> other != 0 && ageOf(other, second) < leaseSeconds);
+                if (!leases.put(hashes[0], lease, other -> other != 0 && ageOf(other, second) < leaseSeconds)) {
+                    leases = new Leases(mostBytes);
+                    crowdedUntil = second + CROWDED_SECONDS;
+                }
             }
         }
     }

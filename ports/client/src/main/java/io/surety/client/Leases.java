@@ -17,9 +17,6 @@ final class Leases {
 
     private final int[] sizes = new int[tables.length];
 
-    /** For each table that is full, how many keys it turns away before it looks for dead leases again. */
-    private final int[] refusalsLeft = new int[tables.length];
-
     private final int mostSlots;
 
     /** Only stops the compiler from dropping {@link #fetch}. */
@@ -53,16 +50,20 @@ final class Leases {
         return at + 1;
     }
 
-    /** Does nothing if there is no room, even without the leases that are no longer alive. */
-    void put(long hash, long lease, LongPredicate isAlive) {
+    /** Says false if there is no room, even without the leases that are no longer alive. */
+    boolean put(long hash, long lease, LongPredicate isAlive) {
         int number = numberOf(hash);
         long[] table = tables[number];
         int place = placeOf(hash, table);
         if (table[place - 1] != 0) {
             table[place] = lease;
-        } else if (hash != 0 && (hasRoom(number) || makeRoom(number, isAlive))) {
+        } else if (hash != 0 && lease != 0) {
+            if (!hasRoom(number) && !makeRoom(number, isAlive)) {
+                return false;
+            }
             add(number, hash, lease);
         }
+        return true;
     }
 
     long heapBytes() {
@@ -74,9 +75,6 @@ final class Leases {
     }
 
     private boolean makeRoom(int number, LongPredicate isAlive) {
-        if (refusalsLeft[number]-- > 0) {
-            return false;
-        }
         long[] old = tables[number];
         int alive = 0;
         for (int at = 0; at < old.length; at += 2) {
@@ -84,10 +82,8 @@ final class Leases {
         }
         int slots = Math.clamp(alive * 5L / 2, FEWEST_SLOTS, mostSlots);
         if (alive > slots * 2L / 3) {
-            refusalsLeft[number] = slots;
             return false;
         }
-        refusalsLeft[number] = 0;
         tables[number] = new long[2 * slots];
         sizes[number] = 0;
         for (int at = 0; at < old.length; at += 2) {

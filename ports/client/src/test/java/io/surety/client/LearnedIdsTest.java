@@ -80,14 +80,23 @@ class LearnedIdsTest {
     }
 
     @Test
-    void itsMemoryIsBoundedAndPassesFromSilentKeysToNewOnes() {
-        var _ = send(keyed(0, 0, 100_000));
-        assertThat(send(keyed(1, 0, 100_000)).numbered()).isBetween(40_000, MOST_BYTES / 16);
-        for (int second = 100; second < 110; second++) {
-            var _ = send(keyed(second, 200_000, 230_000));
+    void itsMemoryPassesFromSilentKeysToNewOnes() {
+        for (int fleet = 0; fleet < 5; fleet++) {
+            var _ = send(keyed(100 * fleet, 30_000 * fleet, 30_000 * (fleet + 1)));
         }
-        assertThat(send(keyed(110, 200_000, 230_000)).numbered()).isEqualTo(30_000);
+        assertThat(send(keyed(401, 120_000, 150_000)).numbered()).isEqualTo(30_000);
         assertThat(ids.heapBytes()).isLessThanOrEqualTo(MOST_BYTES);
+    }
+
+    @Test
+    void keysThatDoNotFitAreAllSentInFullForAnHour() {
+        var _ = send(keyed(0, 0, 100_000));
+        assertThat(ids.areWantedFor(keyed(1, 0, 10))).isFalse();
+        assertThat(ids.areWantedFor(with(handleOf(1), keyed(1, 0, 10)))).isTrue();
+        assertThat(ids.heapBytes()).isLessThan(MOST_BYTES / 100);
+
+        var _ = send(keyed(3600, 0, 10));
+        assertThat(send(keyed(3601, 0, 10)).numbered()).isEqualTo(10);
     }
 
     /** Each stranger is told its plug as its id. */

@@ -90,8 +90,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--protocol",
             paramLabel = "NAME",
-            description =
-                    "native, handles (native, with a handle for each plug), http, mqtt or mqtt_json. Default: mqtt for reconnect, otherwise native.")
+            description = "native, handles (native, with a handle for each plug), http, mqtt or mqtt_json. "
+                    + "Default: mqtt for reconnect, handles with text keys or from 2 million plugs, otherwise native.")
     private Settings.@Nullable Protocol protocol;
 
     @Option(names = "--rows", paramLabel = "MODE", description = "changes (the default) or all.")
@@ -282,8 +282,10 @@ final class BenchCommand implements Callable<Integer> {
         int fillSeconds = Objects.requireNonNullElse(fill, usualFill());
         double readings = fleet.plugs * ((double) fillSeconds + timedSeconds);
         int affordableHomes = (int) Math.ceil(fleet.homes() * Math.min(1, READINGS_CHECKED_IN_FULL / readings));
+        Settings.Protocol byClient =
+                fleet.plugs >= 2_000_000 || textKeys ? Settings.Protocol.HANDLES : Settings.Protocol.NATIVE;
         Settings.Protocol sentBy = Objects.requireNonNullElse(
-                protocol, scenario == Scenario.RECONNECT ? Settings.Protocol.MQTT : Settings.Protocol.NATIVE);
+                protocol, scenario == Scenario.RECONNECT ? Settings.Protocol.MQTT : byClient);
         return new Settings(
                 played,
                 seed,

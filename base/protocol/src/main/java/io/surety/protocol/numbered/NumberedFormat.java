@@ -198,6 +198,9 @@ public final class NumberedFormat {
         strangers.truncate(0);
         if (head.strangers.length > 0) {
             strangers.load(head.strangers);
+            if (ReadingBatch.columnCount(head.strangers) != head.columns) {
+                throw new MalformedBytesException("its strangers have other columns than its numbered rows");
+            }
             rows.addRows(strangers);
         }
     }
