@@ -20,6 +20,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Questions about a live stream that keeps about 70 s of readings. */
@@ -31,6 +33,9 @@ class OneOffQueryTest {
                     + " SELECT home, COUNT(*) FILTER (WHERE m > fleet) AS above FROM plugs JOIN fleet USING (window_end)"
                     + " GROUP BY window_end, home";
     private static final String FILTERED = OUTLIERS.replace("HOP GROUP", "HOP WHERE load > 7 GROUP");
+
+    private static final String STACKED =
+            "WITH a AS (SELECT window_end, plug, MEDIAN(load) AS m FROM HOP GROUP BY window_end, plug) SELECT MEDIAN(m) AS mm FROM a GROUP BY window_end";
 
     private final Homes homes = new Homes(1, 3);
     private final Simulation simulation = homes.simulation;
@@ -71,12 +76,18 @@ class OneOffQueryTest {
 
     @Test
     void whileItRunsNobodyElseSeesIt() {
+        ClusterStatus before = homes.cluster.status(0);
         open(1, FILTERED, first, first + 20);
+        open(1, STACKED, first, first + 20);
         homes.run(5);
 
         assertThat(simulation.await(gateway(0).manifest()).tasks()).hasSize(1);
         assertThat(homes.cluster.status(0).tasks()).hasSize(1);
         assertThat(homes.cluster.status(0).serving()).isTrue();
+        assertThat(homes.cluster.status(0).streams()).hasSize(1);
+        assertThat(homes.stream().valueRanges())
+                .hasSameSizeAs(before.streams().getFirst().valueRanges());
+        assertThat(homes.cluster.status(0).decisions()).isEqualTo(before.decisions());
         assertThat(simulation.await(gateway(0).record(0, simulation.nowMs())).toString())
                 .doesNotContain("?");
     }
@@ -84,9 +95,7 @@ class OneOffQueryTest {
     @Test
     void whatCannotBeAnsweredIsRefusedAtOnce() {
         assertThat(refusalOf(OUTLIERS, first, homes.now() - 1).code()).isEqualTo(ErrorCode.CONFLICT);
-        assertThat(refusalOf("SELECT COUNT(*) FROM live GROUP BY window_end", first, first)
-                        .detail())
-                .contains("as a task with `from`");
+
         assertThat(readAll(open(0, OUTLIERS, first - 9, first - 1))).isEmpty();
         homes.run(70);
 
@@ -149,13 +158,14 @@ class OneOffQueryTest {
         Subscription second = open(1, FILTERED, first, first + 20);
         simulation.await(gateway(0).deleteTask("live"));
         simulation.await(gateway(0).deleteStream("readings"));
-        assertThatThrownBy(() -> readAll(second)).hasMessageContaining("its stream is deleted");
+        assertThatThrownBy(() -> readAll(second)).hasMessageContaining("its input is deleted");
     }
 
-    @Test
-    void aBackupHasNothingOfOneThatEndsMeanwhile() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", STACKED})
+    void aBackupHasNothingOfOneThatEndsMeanwhile(String sql) {
         Set<String> feeds = feedsOnDisk();
-        Subscription reply = open(1, FILTERED, first, first + 20);
+        Subscription reply = open(1, sql.isEmpty() ? FILTERED : sql, first, first + 20);
         homes.run(5);
         BackupMachine operator = new BackupMachine(simulation);
         operator.stepDelayMs = 50;
@@ -204,7 +214,8 @@ class OneOffQueryTest {
     private Subscription open(int node, String sql, long from, long until) {
         Gateway gateway = gateway(node);
         var ticket = simulation.await(gateway.ticket());
-        var task = ManifestCompiler.compileQuery(sql.replace("HOP", HOP), simulation.await(gateway.manifest()));
+        var task = ManifestCompiler.compileQuery(
+                sql.replace("HOP", HOP), simulation.await(gateway.manifest()), ticket.id());
         return simulation.await(gateway.query(task, from, until, ticket));
     }
 

@@ -146,6 +146,11 @@ class ReadingBackTest {
         assertThatThrownBy(() -> site.api().post("/v1/query", "application/json", "{\"sql\": \"\", \"from\": 1.5}"))
                 .hasMessageContaining("from must be a window_end");
 
+        String joined =
+                "SELECT o.owner, SUM(r.load) AS used FROM TUMBLE(TABLE s, DESCRIPTOR(ts), INTERVAL '2' SECOND) AS r JOIN owners FOR SYSTEM_TIME AS OF r.ts AS o ON r.meter = o.meter GROUP BY r.window_end, o.owner";
+        assertThat(run(List.of("query", joined, "--from", "1800000002", "--until", "1800000002", "--format", "json")))
+                .contains("\"rows\":[[\"Ann\",1.233]]");
+
         // More are dropped than may run at once, so each must have been freed.
         for (int dropped = 0; dropped < 6; dropped++) {
             try (Query query = Query.of(site.api().urls(), sql, 1_800_000_002, 1_800_000_005)) {

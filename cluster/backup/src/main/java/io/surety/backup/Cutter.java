@@ -8,6 +8,7 @@ import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
+import io.surety.control.catalog.Queries;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.view.ControlView;
 import io.surety.control.view.PartitionSync;
@@ -40,7 +41,9 @@ public record Cutter(Links links, ControlView control, long clusterId) {
     /** Pins the history too. If it fails as unavailable, another try may succeed. */
     public CompletableFuture<Cut> cut(long backupId) {
         return Async.then(
-                loop(), Async.then(loop(), control.refresh(), this::reachPartitions), _ -> pinAndCut(backupId));
+                loop(),
+                Async.then(loop(), control.refresh().thenApply(Queries::without), this::reachPartitions),
+                _ -> pinAndCut(backupId));
     }
 
     /** A new pin stops every manual clock, so none is taken for a cut that would only wait for a node. */
@@ -59,7 +62,8 @@ public record Cutter(Links links, ControlView control, long clusterId) {
     private CompletableFuture<Cut> pinAndCut(long backupId) {
         return Async.then(
                 loop(),
-                Async.then(loop(), control.ask(ControlSnapshot.PIN, backupId, PATIENCE_MS), control::reached),
+                Async.then(loop(), control.ask(ControlSnapshot.PIN, backupId, PATIENCE_MS), control::reached)
+                        .thenApply(Queries::without),
                 pinned -> Async.then(
                         loop(),
                         capturePartitions(pinned.map(), true, new Cut.Order(backupId, pinned.version())),

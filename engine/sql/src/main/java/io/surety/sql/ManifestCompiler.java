@@ -43,8 +43,6 @@ public final class ManifestCompiler {
     private static final Contract INNER =
             new Contract(0, Duration.ofDays(366).toMillis(), null, Integer.MIN_VALUE, true);
 
-    private static final Contract ONE_OFF = new Contract(0, Duration.ofDays(366).toMillis(), null, Integer.MIN_VALUE);
-
     private final Manifest current;
     private final Map<String, StreamDefinition> readable = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Entry root;
@@ -71,19 +69,17 @@ public final class ManifestCompiler {
                 .compile();
     }
 
-    /** Compiles a one-off query as a task that is exact, has no ceiling to speak of, and keeps its results until it ends. */
-    public static TaskDefinition compileQuery(String sql, Manifest current) {
+    /** Compiles a one-off query as a task with steps of its own, an inner task's contract, and results that stay until it ends. */
+    public static TaskDefinition compileQuery(String sql, Manifest current, long id) {
         try {
             if (sql.length() > MAX_SQL_CHARS) {
                 throw new Refusal("a query may have " + MAX_SQL_CHARS + " characters");
             }
+            String name = Upstream.nameOfQuery(id);
             ManifestCompiler compiler = new ManifestCompiler(current, Entry.parse("{}"));
-            PlannedQuery query = compiler.requireRoom(compiler.plan(sql, ""));
-            if (!query.upstream().equals(Upstream.NONE)) {
-                throw new Refusal("this query joins a table, reads a task or regroups readings across partitions, which"
-                        + " a one-off query cannot; apply it as a task with `from`, and delete that afterwards");
-            }
-            return new TaskDefinition("", sql, ONE_OFF, ONE_OFF.ceilingMs(), query.stream(), query.plan());
+            PlannedQuery query = compiler.requireRoom(compiler.plan(sql, "_of_" + name));
+            return new TaskDefinition(
+                    name, sql, INNER, INNER.ceilingMs(), query.stream(), query.plan(), query.upstream());
         } catch (Refusal refusal) {
             throw new SuretyException(ErrorCode.UNSUPPORTED_QUERY, "sql, " + refusal.getMessage());
         }

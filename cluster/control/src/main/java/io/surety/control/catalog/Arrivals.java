@@ -10,16 +10,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the tasks that a manifest adds their {@link Bounds} and their first {@link Standing}. */
 final class Arrivals {
     private final Draft draft;
     private final List<TaskDefinition> withFrom;
     private final boolean othersRun;
+    private final @Nullable Long last;
     /** By name, with the inner tasks. */
     private final Map<String, Long> froms = new HashMap<>();
 
-    Arrivals(Draft draft, ClusterMap before, Manifest manifest) {
+    /** @param last null unless the manifest is that of a one-off query */
+    Arrivals(Draft draft, Manifest manifest, @Nullable Long last) {
+        ClusterMap before = draft.map();
+        this.last = last;
         this.draft = draft;
         this.othersRun = before.startedStreams().stream()
                 .filter(stream -> stream.definition().wallClock())
@@ -33,6 +38,9 @@ final class Arrivals {
 
     TaskEntry entryFor(TaskDefinition task, StreamEntry stream) {
         Long from = froms.get(task.name());
+        if (last != null) {
+            return TaskEntry.of(draft.newId(), task, stream.id(), new Bounds(from, last, last), Standing.BACKFILL);
+        }
         boolean live = stream.definition().wallClock();
         long due = stream.timetable().dueThrough(draft.clusterTimeMs());
         if (live && from != null && from <= due) {
@@ -47,7 +55,7 @@ final class Arrivals {
         ClusterMap map = draft.map();
         for (TaskDefinition task : withFrom) {
             Long first = map.task(task.name()).orElseThrow().first();
-            if (first != null && !first.equals(task.from())) {
+            if (last == null && first != null && !first.equals(task.from())) {
                 throw new SuretyException(
                         ErrorCode.CONFLICT,
                         "task " + task.name() + " cannot start from " + task.from()

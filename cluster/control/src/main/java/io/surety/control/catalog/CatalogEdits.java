@@ -48,12 +48,16 @@ public final class CatalogEdits {
     }
 
     public static Applied apply(Draft draft, Manifest manifest) {
+        return apply(draft, manifest, new Arrivals(draft, manifest, null));
+    }
+
+    static Applied apply(Draft draft, Manifest manifest, Arrivals arrivals) {
         ClusterMap before = draft.map();
         Capacity.requireRoomOnNodes(draft, manifest);
         List<Applied.Change> streams = manifest.streams().stream()
                 .map(stream -> applyStream(draft, stream))
                 .toList();
-        Arrivals arrivals = new Arrivals(draft, before, manifest);
+
         Upstream inner = Upstream.of(manifest.tasks().stream()
                 .filter(task -> before.task(task.name()).isEmpty())
                 .toList());
@@ -130,8 +134,8 @@ public final class CatalogEdits {
     }
 
     static void deleteStream(Draft draft, StreamEntry stream) {
-        Queries.close(draft, query -> query.streamId() == stream.id());
         InnerEdits.requireUnread(draft, Source.stream(stream.name()));
+        Queries.close(draft, new Graph(draft.map()).readersOf(Source.stream(stream.name()))::contains);
         draft.removeStream(stream.id());
         draft.record("deleted stream " + stream.name(), "requested");
     }

@@ -144,9 +144,11 @@ public record ClusterMap(
         return streams.stream().flatMap(stream -> stream.counts(id).stream()).findFirst();
     }
 
-    /** The tasks that answer one-off queries. */
+    /** The tasks that answer one-off queries, without their steps. */
     public List<TaskEntry> queries() {
-        return tasks.stream().filter(TaskEntry::oneOff).toList();
+        return tasks.stream()
+                .filter(task -> task.oneOff() && !Upstream.isInner(task.name()))
+                .toList();
     }
 
     public List<StreamEntry> startedStreams() {

@@ -143,10 +143,6 @@ public record ControlState(
         return new ControlState(version, map, clocks, others, attendance, settled, closed, webhooks);
     }
 
-    ControlState with(ClusterMap other, SortedMap<String, Mark> itsMarks) {
-        return new ControlState(version, other, clocks, itsMarks, attendance, settled, closed, webhooks);
-    }
-
     /** With another cluster's nodes, on whose disks nothing has been seen yet. */
     ControlState with(ClusterMap other) {
         return new ControlState(version, other, clocks, marks, Attendance.FULL, settled, new TreeMap<>(), webhooks);

@@ -6,6 +6,7 @@ import io.surety.api.Redundancy;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.Upstream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -185,14 +186,14 @@ public final class Draft {
 
     public void put(StreamEntry stream) {
         StreamEntry before = streams.put(stream.id(), stream);
-        if (before == null || !before.definition().equals(stream.definition())) {
+        // Nobody else is told of a query, so no node need stop serving until it has heard of one.
+        if (!stream.oneOff() && (before == null || !before.definition().equals(stream.definition()))) {
             catalogChanged();
         }
     }
 
     public void put(TaskEntry task) {
         TaskEntry before = tasks.put(task.id(), task);
-        // Nobody else is told of a query, so no node need stop serving until it has heard of one.
         if (!task.oneOff() && (before == null || !before.definition().equals(task.definition()))) {
             catalogChanged();
         }
@@ -321,7 +322,9 @@ public final class Draft {
         if (gone != null && !gone.derived()) {
             history = history.without(gone);
         }
-        catalogChanged();
+        if (gone == null || !gone.oneOff()) {
+            catalogChanged();
+        }
         clocks.remove(id);
         dropUnusedMarks();
     }
@@ -379,8 +382,19 @@ public final class Draft {
         }
     }
 
-    SortedMap<String, Mark> marks() {
-        return new TreeMap<>(marks);
+    /** The state that it was drafted on, at the same version, without what it has deleted. */
+    ControlState pruned() {
+        SortedMap<Long, Long> settled = new TreeMap<>(base.settled());
+        settled.keySet().retainAll(streams.keySet());
+        return new ControlState(
+                base.version(),
+                map(),
+                new TreeMap<>(clocks),
+                new TreeMap<>(marks),
+                attendance,
+                settled,
+                base.closed(),
+                base.webhooks());
     }
 
     boolean hasMark(FeedId feed) {
@@ -425,7 +439,11 @@ public final class Draft {
         marks.computeIfPresent(feed.family(), (_, old) -> new Mark(old.floor(), Math.min(old.safe(), safe)));
     }
 
+    /** Whatever is done to a one-off query is left out, since that leaves nothing behind. */
     public void record(String action, String cause) {
+        if (Upstream.namesAQuery(action)) {
+            return;
+        }
         decisions.add(new ClusterStatus.Decision(clusterTimeMs, action, cause));
         if (decisions.size() > KEPT_DECISIONS) {
             decisions.removeFirst();

@@ -106,7 +106,7 @@ final class InnerEdits {
     private static String usersOf(Graph graph, Source node) {
         return graph.readersOf(node).stream()
                 .map(TaskEntry::name)
-                .filter(name -> !Upstream.isInner(name))
+                .filter(name -> !Upstream.isInner(name) && !Upstream.namesAQuery(name))
                 .collect(Collectors.joining(", "));
     }
 }

@@ -5,6 +5,8 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.manifest.Upstream;
+import io.surety.query.plan.Schedule;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -16,53 +18,52 @@ public final class Queries {
     /** Each has trees and groups of its own, and all share what live work leaves. */
     private static final int MOST_AT_ONCE = 4;
 
-    /** No name in a manifest can begin so. */
-    private static final String PREFIX = "?";
-
     /** The results of a task's SQL from one window_end through another. Copies of the question have the same ticket. */
     public record Question(TaskDefinition task, long from, long until, Request request) {
         public String name() {
-            return PREFIX + Long.toHexString(request.ticket().id());
+            return Upstream.nameOfQuery(request.ticket().id());
         }
     }
 
     private Queries() {}
-
-    static boolean isQuery(String taskName) {
-        return taskName.startsWith(PREFIX);
-    }
 
     /** Takes a question whose seconds are closed, and says whether it has any result. If not, it needs no task. */
     public static boolean open(Draft draft, Question question) {
         if (draft.map().task(question.name()).isPresent()) {
             return true;
         }
-        TaskDefinition asked = question.task;
-        UserEdits.requireSameBasis(
-                draft.map(), new Manifest(List.of(), List.of(asked)), question.request.overtakenBy(draft));
-        StreamEntry stream = CatalogEdits.streamNamed(draft, asked.stream());
-
-        long first = asked.plan().schedule().endAfter(Math.max(question.from - 1, stream.origin()));
-        long last = asked.plan().schedule().endThrough(question.until);
-        if (first > last) {
+        Schedule ends = question.task.plan().schedule();
+        long last = ends.endThrough(question.until);
+        long from = ends.endFrom(question.from);
+        if (from > last) {
             return false;
         }
-        TaskEntry task = TaskEntry.of(
-                draft.newId(),
-                asked.named(question.name()),
-                stream.id(),
-                new Bounds(first, last, last),
-                Standing.BACKFILL);
-        draft.put(task);
-        long oldest = Starts.startTask(draft, new Manifest(List.of(), List.of()), task);
-        if (oldest > first) {
-            throw new ResultsGoneException(oldest);
+        Manifest manifest = new Manifest(
+                List.of(), List.of(question.task.named(question.name()).withFrom(from)));
+        UserEdits.requireSameBasis(draft.map(), manifest, question.request.overtakenBy(draft));
+        var _ = CatalogEdits.apply(draft, manifest, new Arrivals(draft, manifest, last));
+        TaskEntry task = draft.map().task(question.name()).orElseThrow();
+        Long first = task.first();
+        if (first == null) {
+            throw CatalogEdits.conflict("the manual clock of something that the query reads has not started");
+        }
+        // A task has no result from before its stream began, and none of those has expired.
+        if (first
+                > Math.max(
+                        from,
+                        ends.endAfter(draft.map().stream(task.streamId())
+                                .orElseThrow()
+                                .origin()))) {
+            throw new ResultsGoneException(first);
+        }
+        if (first > last) {
+            close(draft, task::equals);
+            return false;
         }
         if (draft.map().queries().size() > MOST_AT_ONCE) {
             throw new SuretyException(
                     ErrorCode.OVERLOADED, MOST_AT_ONCE + " other queries are running; ask again when one has ended");
         }
-        Standings.passToCounts(draft);
         return true;
     }
 
@@ -71,7 +72,7 @@ public final class Queries {
         List<TaskEntry> over = draft.map().queries().stream().filter(which).toList();
         if (!over.isEmpty()) {
             over.forEach(task -> CatalogEdits.removeTask(draft, task));
-            Standings.passToCounts(draft);
+            InnerEdits.settle(draft);
         }
     }
 
@@ -82,6 +83,6 @@ public final class Queries {
         }
         Draft draft = new Draft(state, 0);
         close(draft, _ -> true);
-        return state.with(draft.map(), draft.marks());
+        return draft.pruned();
     }
 }

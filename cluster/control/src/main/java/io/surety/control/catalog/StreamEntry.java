@@ -7,6 +7,7 @@ import io.surety.ingest.Timing;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.Measure;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -67,6 +68,11 @@ public record StreamEntry(
     /** Whether its readings come from a vertex, and not from clients. */
     public boolean derived() {
         return definition.derivation() != null;
+    }
+
+    /** Whether it is a step of a one-off query. */
+    public boolean oneOff() {
+        return Upstream.namesAQuery(name());
     }
 
     public StreamSchema schema() {

@@ -3,6 +3,7 @@ package io.surety.control.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Schedule;
 import java.util.List;
@@ -108,9 +109,9 @@ public record TaskEntry(
         return definition.plan();
     }
 
-    /** Whether it answers a one-off query. See {@link Queries}. */
+    /** Whether it answers a one-off query, or is a step of one. See {@link Queries}. */
     public boolean oneOff() {
-        return Queries.isQuery(name());
+        return Upstream.namesAQuery(name());
     }
 
     public boolean backfills() {

@@ -144,7 +144,7 @@ public final class UserEdits {
     }
 
     private static <T> T meant(String kind, String name, Optional<T> present, List<Applied.Change> since) {
-        if (present.isEmpty() || Upstream.isInner(name) || Queries.isQuery(name)) {
+        if (present.isEmpty() || Upstream.isInner(name) || Upstream.namesAQuery(name)) {
             throw new SuretyException(ErrorCode.NOT_FOUND, "there is no " + kind + " " + name);
         }
         if (since.stream().anyMatch(change -> change.creates(name))) {

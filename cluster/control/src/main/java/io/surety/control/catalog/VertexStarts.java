@@ -5,6 +5,7 @@ import io.surety.query.graph.Edge;
 import io.surety.query.graph.Source;
 import io.surety.query.graph.Vertex;
 import io.surety.query.manifest.StreamDefinition;
+import java.util.List;
 import java.util.Objects;
 
 /** Starts each vertex and derived stream once all that it reads has started. */
@@ -62,19 +63,27 @@ public final class VertexStarts {
         return true;
     }
 
-    /** No vertex that starts from now on begins before this slide. Long.MIN_VALUE under a manual clock. */
+    /** No vertex that starts from now on begins before this slide. Long.MIN_VALUE if it is to read all that there is. */
     public static long earliestWanted(Draft draft, VertexEntry entry) {
         ClusterMap map = draft.map();
         StreamEntry beside = map.stream(entry.streamId()).orElseThrow();
+        List<TaskEntry> readers = new Graph(map).readersOf(entry.vertex().asSource());
         if (!beside.definition().wallClock()) {
-            return Long.MIN_VALUE;
+            return readers.stream()
+                    .mapToLong(VertexStarts::wantedUnderAManualClock)
+                    .min()
+                    .orElse(Long.MIN_VALUE);
         }
-        long longestWindow = new Graph(map)
-                .readersOf(entry.vertex().asSource()).stream()
-                        .mapToLong(task -> GlobalWindow.longestSeconds(task.plan()) + Starts.leadOf(draft, task))
-                        .max()
-                        .orElse(0);
+        long longestWindow = readers.stream()
+                .mapToLong(task -> GlobalWindow.longestSeconds(task.plan()) + Starts.leadOf(draft, task))
+                .max()
+                .orElse(0);
         return draft.dueThrough(beside) - longestWindow;
+    }
+
+    private static long wantedUnderAManualClock(TaskEntry task) {
+        Long from = task.bounds().from();
+        return from == null ? Long.MIN_VALUE : from - 1 - GlobalWindow.longestSeconds(task.plan());
     }
 
     /** Nothing precedes a stream's origin, so a source that has everything since then holds no start back. */

@@ -11,6 +11,7 @@ import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.NodeSize;
 import io.surety.control.catalog.Placement;
+import io.surety.control.catalog.Queries;
 import io.surety.control.catalog.Request;
 import io.surety.control.catalog.RetainCuts;
 import io.surety.control.catalog.SideGroup;
@@ -282,6 +283,7 @@ public final class Controller {
     }
 
     public ControlCalls.Report report() {
+        ClusterMap map = Queries.without(replica.state()).map();
         TaskWaits waits = new TaskWaits(
                 replica.state(),
                 survey == null ? Map.of() : survey.lacks(),
@@ -292,15 +294,14 @@ public final class Controller {
                 recorder.refused(),
                 replica.held().status(replica.state().map()),
                 senders.status(),
-                missingReplicas(),
-                survey == null ? 0 : survey.canLose(replica.state().map(), links.peers()::reachable),
+                missingReplicas(map),
+                survey == null ? 0 : survey.canLose(map, links.peers()::reachable),
                 roots.rangeLoads(),
                 new TreeMap<>(survey == null ? Map.of() : survey.busy()));
     }
 
     /** An operator takes an empty list as leave to retire another node. */
-    private List<String> missingReplicas() {
-        ClusterMap map = replica.state().map();
+    private List<String> missingReplicas(ClusterMap map) {
         if (survey != null) {
             return survey.missingReplicas(map);
         }

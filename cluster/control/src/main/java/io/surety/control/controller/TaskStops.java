@@ -34,22 +34,16 @@ final class TaskStops {
                 TaskStop stop = map.stopped().get(task.id());
                 if (stop != null && stop.mayEnd() && task.resultAfter(stop.after()) <= decided) {
                     draft.setStop(task.id(), null);
-                    record(draft, task, "resumed", "a later try got further");
+                    draft.record("resumed task " + task.name(), "a later try got further");
                 } else if (stop == null && Objects.equals(waitingAfter.get(task.id()), decided)) {
                     causeFor(map, stream, task, causes).ifPresent(cause -> {
                         draft.setStop(task.id(), new TaskStop(decided, cause));
-                        record(draft, task, "stopped", cause);
+                        draft.record("stopped task " + task.name(), cause);
                     });
                 }
             }
         }
         waitingAfter = waiting;
-    }
-
-    private static void record(Draft draft, TaskEntry task, String action, String cause) {
-        if (!task.oneOff()) {
-            draft.record(action + " task " + task.name(), cause);
-        }
     }
 
     private static Optional<String> causeFor(

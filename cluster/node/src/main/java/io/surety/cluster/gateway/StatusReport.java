@@ -10,6 +10,7 @@ import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Queries;
 import io.surety.control.catalog.Seconds;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.mesh.Async;
@@ -86,7 +87,7 @@ public final class StatusReport {
                         reasons.add("the controller does not answer");
                     }
                     reasons.addAll(local);
-                    ControlState state = services.control().state();
+                    ControlState state = Queries.without(services.control().state());
                     return new ClusterStatus(
                             self,
                             reasons.isEmpty(),

@@ -11,7 +11,9 @@ import io.surety.query.graph.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each piece of work the highest rank among the tasks that are made from it. */
 final class Ranking {
@@ -39,10 +41,12 @@ final class Ranking {
         tasks.forEach(task -> raise(task, rankOf(stream, task)));
         Source self = Source.stream(stream.name());
         Set<Source> upstream = new Graph(map).upstreamOf(self);
-        tasks.stream().filter(task -> !task.oneOff()).forEach(task -> {
+        tasks.forEach(task -> {
             long rank = rankOf(stream, task);
-            long declared =
-                    Math.max(rank, rankOn(stream, task.definition().contract().priority()));
+            Long declared = task.oneOff()
+                    ? null
+                    : Long.valueOf(Math.max(
+                            rank, rankOn(stream, task.definition().contract().priority())));
             raise(self, rank, declared);
             upstream.forEach(source -> raise(source, rank, declared));
         });
@@ -56,12 +60,13 @@ final class Ranking {
         };
     }
 
-    /** Clients' readings are saved at the declared rank, whatever the standing of the task that reads them. */
-    private void raise(Source source, long rank, long declared) {
+    /** Clients' readings are saved at the declared rank, whatever the standing of their task. A query declares none. */
+    private void raise(Source source, long rank, @Nullable Long declared) {
         switch (source.kind()) {
             case STREAM, TABLE, COUNTS ->
                 map.stream(source.name())
-                        .ifPresent(stream -> raise(new Work.Ingest(stream.id()), stream.derived() ? rank : declared));
+                        .ifPresent(stream -> Optional.ofNullable(stream.derived() ? Long.valueOf(rank) : declared)
+                                .ifPresent(ingest -> raise(new Work.Ingest(stream.id()), ingest)));
             case VERTEX -> map.vertex(source.name()).ifPresent(vertex -> raise(new Work.Task(vertex.id()), rank));
             case TASK, GLOBALS, ROWS -> map.task(source.name()).ifPresent(task -> raise(task, rank));
         }

@@ -46,7 +46,10 @@ public final class Replicas {
 
     private final NodeServices services;
     private final SortedMap<String, Hosted> hosted = new ConcurrentSkipListMap<>();
+    private final Map<String, FeedId> feeds = new HashMap<>();
+    /** The replicas that nothing relies on: those that are moving in or out, and those of one-off queries. */
     private final Set<String> inTransit = new HashSet<>();
+
     private final List<Placement> placements = new ArrayList<>();
     private final Map<String, PartLoop> unstarted = new HashMap<>();
     private final Map<String, AtomicReference<@Nullable ControlState>> untold = new HashMap<>();
@@ -137,6 +140,9 @@ public final class Replicas {
                         partition.placement().replicas(),
                         // Whatever a derived stream has lost is made again, so an empty log does no harm.
                         () -> stream.derived() || services.control().predates(created));
+                if (stream.oneOff()) {
+                    inTransit.add(blocks.toString());
+                }
                 host(
                         new Work.Ingest(stream.id()),
                         blocks,
@@ -176,8 +182,9 @@ public final class Replicas {
                 partition.leaveGroup();
             } else if (host instanceof SideHost side) {
                 side.leaveGroup();
-            } else if (host instanceof RangeHost range
-                    && map.counts(range.countsId()).isEmpty()) {
+            }
+            FeedId feed = feeds.remove(name);
+            if (feed != null && map.streamOf(feed).isEmpty()) {
                 meter.forget(name);
             }
             host.loop().execute(host::delete);
@@ -229,6 +236,7 @@ public final class Replicas {
             PartLoop loop = meter.loopOf(name, own, alike);
             hosted.put(name, start.apply(loop));
             unstarted.put(name, loop);
+            feeds.put(name, id);
         }
     }
 }

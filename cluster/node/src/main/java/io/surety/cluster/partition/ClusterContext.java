@@ -287,12 +287,12 @@ final class ClusterContext implements PartitionContext {
                 .map(entry -> List.copyOf(entry.placement().hosts()))
                 .orElse(List.of());
         List<KeyedPlan> keyed = map.tasksOf(stream.id()).stream()
-                .filter(task -> !task.oneOff())
+                .filter(task -> !task.oneOff() || stream.oneOff())
                 .flatMap(task -> Stream.ofNullable(task.plan().keyed()))
                 .toList();
         bytesPerKey = KeyPrice.bytesOf(stream.schema(), keyed);
         priority = map.tasksOf(stream.id()).stream()
-                .filter(task -> !task.backfills())
+                .filter(task -> !task.backfills() || stream.derived())
                 .mapToInt(TaskEntry::priority)
                 .max()
                 .orElse(0);

@@ -13,6 +13,7 @@ import io.surety.dataflow.load.PartLoop;
 import io.surety.mesh.Links;
 import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.Upstream;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -95,7 +96,12 @@ final class PartitionOperators {
                                 .filter(vertex -> vertex.priority() == Integer.MIN_VALUE)
                                 .map(VertexEntry::id))
                 .collect(Collectors.toSet());
-        queries = map.queries().stream().map(TaskEntry::id).collect(Collectors.toSet());
+        queries = Stream.concat(
+                        wanted.stream().filter(TaskEntry::oneOff).map(TaskEntry::id),
+                        map.verticesBeside(streamId).stream()
+                                .filter(vertex -> Upstream.namesAQuery(vertex.name()))
+                                .map(VertexEntry::id))
+                .collect(Collectors.toSet());
     }
 
     Stream<FeedPart> parts() {
@@ -145,7 +151,11 @@ final class PartitionOperators {
         Set<Long> unwanted = new TreeSet<>(vertices.keySet());
         for (VertexEntry vertex : map.verticesBeside(streamId)) {
             unwanted.remove(vertex.id());
-            Duty duty = dutyOf(entry, vertex.priority(), isLightened(map, vertex), Long.MAX_VALUE);
+            Duty duty = dutyOf(
+                    entry,
+                    vertex.priority(),
+                    isLightened(map, vertex),
+                    Math.max(endOf(map, vertex), vertex.startAt(entry)));
             vertices.computeIfAbsent(
                             vertex.id(), _ -> new VertexPart(services, loop, local, entry, vertex, duty, this::vertex))
                     .part()
@@ -162,6 +172,17 @@ final class PartitionOperators {
             vertices.values().forEach(vertex -> vertex.part().wake());
             loop.schedule(TICK_MS, this::tick);
         }
+    }
+
+    /** Only work on the past has an end. */
+    private static long endOf(ClusterMap map, VertexEntry vertex) {
+        return vertex.priority() != Integer.MIN_VALUE
+                ? Long.MAX_VALUE
+                : new Graph(map)
+                        .readersOf(vertex.vertex().asSource()).stream()
+                                .mapToLong(task -> task.bounds().end())
+                                .max()
+                                .orElse(Long.MAX_VALUE);
     }
 
     /** A vertex gives up its spare replicas once every task that needs it has. */

@@ -5,7 +5,9 @@ import io.surety.api.ResultsGoneException;
 import io.surety.api.Subscription;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.QueryCalls;
+import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.Queries;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
@@ -15,9 +17,13 @@ import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
+import io.surety.query.graph.Source;
+import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.manifest.Upstream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** Has the controller make a task of a one-off query, and subscribes to that. Used on the main loop. */
 public final class OneOffQueries {
@@ -45,29 +51,45 @@ public final class OneOffQueries {
     }
 
     public CompletableFuture<Subscription> start(Queries.Question question) {
-        CompletableFuture<ClosedSeconds.Found> closed = Async.then(
+        CompletableFuture<List<Boolean>> closed = Async.then(
                 loop,
                 control.reached(question.request().ticket().madeAfter()),
-                state -> ClosedSeconds.find(services, streamOf(question, state), HashRange.ALL, question.until()));
-        return Async.then(loop, closed, found -> {
-            if (found.through() < question.until()) {
-                throw new SuretyException(
-                        ErrorCode.CONFLICT,
-                        "until reaches a second of " + found.stream().name()
-                                + " that is still open; the newest closed one ends at " + found.through());
-            }
-            return open(question);
-        });
+                state -> Async.all(
+                        loop,
+                        sourcesOf(question.task(), state.map()).stream()
+                                .map(stream -> requireClosed(stream, question.until()))
+                                .toList()));
+        return Async.then(loop, closed, _ -> open(question));
     }
 
-    private static StreamEntry streamOf(Queries.Question question, ControlState state) {
-        String name = question.task().stream();
-        StreamEntry stream = state.map().stream(name)
-                .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "stream " + name + " was deleted"));
+    /** The streams and tables that a task would be made from. The controller refuses it if one has gone. */
+    private static List<StreamEntry> sourcesOf(TaskDefinition task, ClusterMap map) {
+        Graph graph = new Graph(map);
+        Stream<Source> read = Upstream.of(List.of(task)).vertices().stream()
+                .flatMap(vertex -> vertex.inputs().stream())
+                .map(edge -> edge.from().node());
+        return Stream.concat(Stream.of(Source.stream(task.stream())), read)
+                .flatMap(source -> Stream.concat(Stream.of(source), graph.upstreamOf(source).stream()))
+                .filter(source -> source.kind() == Source.Kind.STREAM)
+                .distinct()
+                .flatMap(source -> map.stream(source.name()).stream())
+                .filter(stream -> !stream.derived())
+                .toList();
+    }
+
+    private CompletableFuture<Boolean> requireClosed(StreamEntry stream, long until) {
         if (stream.start() == null) {
-            throw new SuretyException(ErrorCode.CONFLICT, "the manual clock of " + name + " has not started");
+            throw new SuretyException(ErrorCode.CONFLICT, "the manual clock of " + stream.name() + " has not started");
         }
-        return stream;
+        return Async.map(loop, ClosedSeconds.find(services, stream, HashRange.ALL, until), found -> {
+            if (found.through() < until) {
+                throw new SuretyException(
+                        ErrorCode.CONFLICT,
+                        "until reaches a second of " + stream.name()
+                                + " that is still open; the newest closed one ends at " + found.through());
+            }
+            return true;
+        });
     }
 
     /** If the controller's answer is lost, the lease ends the task. */

@@ -42,7 +42,7 @@ final class QueryReply implements Subscription {
 
     static SuretyException ended() {
         return SuretyException.unavailable(
-                "the cluster has ended the query, as it does when a disk is nearly full, its stream is deleted,"
+                "the cluster has ended the query, as it does when a disk is nearly full, its input is deleted,"
                         + " or its node is long out of reach");
     }
 

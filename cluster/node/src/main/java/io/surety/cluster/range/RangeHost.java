@@ -80,10 +80,6 @@ public final class RangeHost implements Hosted, Feed.Owner {
         this.open = new OpenCounts(services, countsLoop, stream, counts, range);
     }
 
-    public long countsId() {
-        return countsId;
-    }
-
     @Override
     public Loop loop() {
         return loop;

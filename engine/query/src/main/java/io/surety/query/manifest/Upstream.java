@@ -18,6 +18,7 @@ public record Upstream(List<Vertex> vertices, List<StreamDefinition> streams, Li
     public static final Upstream NONE = new Upstream(List.of(), List.of(), List.of());
 
     private static final String INNER = "$";
+    private static final String ONE_OFF = "?";
 
     /** All that some tasks list, and that their inner tasks do, each once. */
     public static Upstream of(List<TaskDefinition> readers) {
@@ -39,6 +40,16 @@ public record Upstream(List<Vertex> vertices, List<StreamDefinition> streams, Li
     public static String nameOf(String hint, Object content) {
         UUID digest = UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(content));
         return INNER + hint + "_" + HexFormat.of().toHexDigits(digest.getLeastSignificantBits());
+    }
+
+    /** For a one-off query's task. The names of its steps contain it. */
+    public static String nameOfQuery(long id) {
+        return ONE_OFF + Long.toHexString(id);
+    }
+
+    /** Whether some text names a one-off query, or a step of one. No user's name can pass for that. */
+    public static boolean namesAQuery(String text) {
+        return text.contains(ONE_OFF);
     }
 
     public static boolean isInner(String name) {

@@ -63,7 +63,7 @@ final class Vertices {
         Vertex vertex = combining == null
                 ? vertexOf(origin, columns, keyCount, keepsKey ? columns.get(1) : NO_COLUMN)
                 : combine(origin, columns, keyCount, combining);
-        String name = Upstream.nameOf("shuffled", vertex.name());
+        String name = Upstream.nameOf("shuffled" + (Upstream.namesAQuery(suffix) ? suffix : ""), vertex.name());
         streams.add(StreamDefinition.derived(name, vertex, clockOf(vertex.beside())));
         return name;
     }

@@ -30,7 +30,10 @@ record QueryCall(Gateway gateway, Executor compiler) {
                         ticket -> gateway.manifest()
                                 .thenComposeAsync(
                                         current -> gateway.query(
-                                                ManifestCompiler.compileQuery(sql, current), from, until, ticket),
+                                                ManifestCompiler.compileQuery(sql, current, ticket.id()),
+                                                from,
+                                                until,
+                                                ticket),
                                         compiler))
                 .thenApply(lines -> new Reply.Lines(progress ? new PastCall.Ended(lines) : lines));
     }
