@@ -24,7 +24,7 @@ Someone who wrote none of it ran three to five real node processes on five busy 
 No answer was wrong, and no reading was lost.
 
 - **Reads told of gaps, but not of doubts.** After a declared return to copies, a read lacked 999 acknowledged readings and had no header, while results had a doubt. So did a restored table under a manual clock. The code took all lost time to be a gap.
-- **One-off queries refused every join to a table and every read of a task**, even those that regroup nothing.
+- **One-off queries refused every join to a table and every read of a task**, even those that regroup nothing. They are answered now, and 218 of them matched live tasks through a kill, an emptied disk and pauses. They have not met a split or a backup.
 
 ## False alarms
 
