@@ -7,6 +7,7 @@ import io.surety.api.Subscription;
 import io.surety.platform.HeapBudget;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -30,9 +31,9 @@ class KeyedResultsTest {
         // The first of these waits for its last results, as does the live one.
         List<JsonNode> history = read(first, last, "7");
         long recent = live.simulation.nowMs() / 1000 - 5;
-        List<JsonNode> following = read(recent, recent + 8, "7");
+        List<JsonNode> following = read(recent, recent + 25, "7");
         assertThat(history).isEqualTo(rowsOfHome(first, last, 7));
-        assertThat(following).isEqualTo(rowsOfHome(recent, recent + 8, 7));
+        assertThat(following).isEqualTo(rowsOfHome(recent, recent + 25, 7));
         assertThat(history).allMatch(result -> result.get("rows").size() == 1);
         for (int home : List.of(0, 31, 59, 1_000)) {
             assertThat(read(first, last, String.valueOf(home))).isEqualTo(rowsOfHome(first, last, home));
@@ -40,30 +41,41 @@ class KeyedResultsTest {
     }
 
     @Test
-    void itsViewHoldsNoOtherHome() {
-        live.streamField = "partitions: 6";
-        live.start("t priority: 0");
-        live.run(30);
-        long now = live.simulation.nowMs() / 1000;
-        long all = heapOf(now - 5, List.of());
-        long partition = heapOf(now - 5, List.of("7"));
-        long home = heapOf(now - 40, List.of("7"));
-        assertThat(all - partition).isGreaterThan(40 * 50);
-        assertThat(all - home).isGreaterThan(40 * 50);
+    void aViewHoldsItsHomeOrItsPartitionAndACrowdFromFarBackSharesThose() {
+        Homes homes = new Homes(live.cluster);
+        homes.count = 3_000;
+        homes.apply(
+                ", partitions: 6",
+                Homes.task("t", "SELECT home, plug, SUM(load) AS s FROM HOP GROUP BY window_end, home, plug", ""));
+        homes.keepSending();
+        homes.run(40);
+        long farBack = homes.now() - 35;
+
+        long all = heapOf(null, List.of(List.of()));
+        assertThat(heapOf(null, List.of(List.of("7")))).isLessThan(all / 3);
+        assertThat(heapOf(farBack, List.of(List.of("7")))).isLessThan(all / 20);
+        // Views of one home would be smaller, but each would go on to fetch every result of its partition.
+        List<List<String>> crowd =
+                IntStream.range(0, 40).mapToObj(home -> List.of("" + home)).toList();
+        assertThat(heapOf(farBack, crowd)).isGreaterThan(all / 2);
     }
 
-    /** Of a subscriber who has had its last line so far. */
-    private long heapOf(long from, List<String> key) {
-        ResultQuery query = new ResultQuery(from, null, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, key, false);
-        Subscription subscription =
-                live.simulation.await(live.cluster.gateway(0).subscribe("t", query));
-        IntStream.range(0, 10).forEach(_ -> live.simulation.await(subscription.next()));
-        var _ = subscription.next();
-        live.simulation.runFor(100);
+    /** Of some subscribers, once they are live. */
+    private long heapOf(@Nullable Long from, List<List<String>> keys) {
+        List<Subscription> subscriptions = keys.stream()
+                .map(key -> new ResultQuery(from, null, ResultQuery.Rows.CHANGES, Long.MAX_VALUE, 1, key, false))
+                .map(query -> live.simulation.await(live.cluster.gateway(0).subscribe("t", query)))
+                .toList();
+        subscriptions.forEach(this::follow);
+        live.simulation.runFor(4_000);
         long bytes = live.cluster.gateway(0).heap().usedBytes(HeapBudget.Use.SUBSCRIBERS);
-        subscription.close();
-        live.run(1);
+        subscriptions.forEach(Subscription::close);
+        live.simulation.runFor(1_000);
         return bytes;
+    }
+
+    private void follow(Subscription subscription) {
+        var _ = subscription.next().thenAccept(_ -> live.simulation.schedule(0, () -> follow(subscription)));
     }
 
     private List<JsonNode> read(long from, long until, String... key) {

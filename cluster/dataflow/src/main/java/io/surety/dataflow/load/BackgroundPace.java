@@ -42,6 +42,8 @@ public final class BackgroundPace {
     /** They may spend that much ahead, which is a second's work. */
     private static final long BRIEF_AHEAD_US = 10_000_000;
 
+    private static final long MOST_BACKLOG_OF_READS_MS = 50;
+
     private final Clock clock;
     private final int cores;
     private final DoubleAdder computedMs = new DoubleAdder();
@@ -113,12 +115,22 @@ public final class BackgroundPace {
         return restAfter(cpuMs);
     }
 
-    /** The same for a step of a client's read of the past, which may be a brief one. */
+    /** How long a step of a client's read of the past is put off. However many there are, they must not crowd out a rebuild. */
+    public long restBeforeReading(boolean brief) {
+        long backlogMs = backlogMs();
+        return isFree(brief) || backlogMs <= MOST_BACKLOG_OF_READS_MS ? 0 : outsideQuiet(backlogMs);
+    }
+
+    private boolean isFree(boolean brief) {
+        return brief && !isStopped() && briefPaidUpAtUs.get() <= clock.monotonicMs() * 1000 + BRIEF_AHEAD_US;
+    }
+
+    /** How long to rest after such a step. */
     public long restAfterReading(double cpuMs, boolean brief) {
-        long nowUs = clock.monotonicMs() * 1000;
-        if (!brief || isStopped() || briefPaidUpAtUs.get() > nowUs + BRIEF_AHEAD_US) {
+        if (!isFree(brief)) {
             return restAfterComputing(cpuMs);
         }
+        long nowUs = clock.monotonicMs() * 1000;
         briefPaidUpAtUs.updateAndGet(atUs -> Math.max(atUs, nowUs) + Math.round(cpuMs * 1000 / BRIEF_SHARE));
         return 0;
     }

@@ -27,6 +27,21 @@ class BackgroundPaceTest {
     }
 
     @Test
+    void readsOfThePastLeaveNoLongBacklogAndOnlyBriefOnesGoWithoutRest() {
+        assertThat(pace.restAfterReading(900, true)).isZero();
+        assertThat(pace.backlogMs()).isZero();
+        int steps = 0;
+        for (; pace.restBeforeReading(true) == 0; steps++) {
+            assertThat(steps).isLessThan(100);
+            var _ = pace.restAfterReading(3, true);
+        }
+        assertThat(pace.backlogMs()).isBetween(50L, 100L);
+        simulation.runFor(1_000);
+        assertThat(pace.restAfterReading(3, true)).isZero();
+        assertThat(pace.restAfterReading(3, false)).isPositive();
+    }
+
+    @Test
     void aNearCeilingStopsThemUnlessThatDoesNotHelp() {
         coresTaken(0.4, 4, 4);
         pace.setCeilingNear(true);

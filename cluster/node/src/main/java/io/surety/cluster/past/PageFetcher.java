@@ -61,18 +61,20 @@ final class PageFetcher {
 
     /** The next page's rows, which may be none. */
     CompletableFuture<ReadingBatch> next() {
-        pages++;
         return Async.then(loop, persist(() -> ask(legs.element()), nowMs() + STALLED_MS), answer -> {
             Leg leg = legs.remove();
             PastCalls.Page page = answer.value();
             if (leg.place().after() < page.floor()) {
                 throw PastReads.gone(stream, page.floor());
             }
+            pages += page.rows().length == 0 ? 0 : 1;
             Leg rest = new Leg(leg.blocks(), leg.wanted(), page.next(), answer.node());
             if (!rest.isDone()) {
                 legs.add(rest);
             }
-            ReadingBatch rows = ReadingBatch.decode(stream.schema(), page.rows());
+            ReadingBatch rows = page.rows().length == 0
+                    ? new ReadingBatch(stream.schema(), 0)
+                    : ReadingBatch.decode(stream.schema(), page.rows());
             return page.restMs() == 0
                     ? CompletableFuture.completedFuture(rows)
                     : Async.after(loop, page.restMs(), rows);

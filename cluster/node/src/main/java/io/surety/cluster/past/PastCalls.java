@@ -16,7 +16,7 @@ public final class PastCalls {
      * Some rows of a read.
      *
      * @param floor if it is past the request's place, the slides are gone, and the page is empty
-     * @param rows an encoded batch
+     * @param rows an encoded batch, or no bytes if the replica has put the request off
      * @param restMs how long the reader must wait, at the pace of the replica's node
      */
     public record Page(long floor, Place next, byte[] rows, long restMs) {}

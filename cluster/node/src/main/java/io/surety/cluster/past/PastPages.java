@@ -31,8 +31,9 @@ public final class PastPages {
                     "node " + services.links().self() + " has yet to close slide " + wanted.through());
         }
         long floor = Math.max(mark.floor(), partition.floor());
-        if (request.place().after() < floor) {
-            return new PastCalls.Page(floor, request.place(), new byte[0], 0);
+        long putOffMs = services.pace().restBeforeReading(request.brief());
+        if (request.place().after() < floor || putOffMs > 0) {
+            return new PastCalls.Page(floor, request.place(), new byte[0], putOffMs);
         }
         Platform platform = services.links().platform();
         Clock clock = platform.clock();

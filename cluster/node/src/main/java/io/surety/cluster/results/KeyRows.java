@@ -30,8 +30,8 @@ final class KeyRows {
 
     private record Request(FeedId rows, HashRange share, long after) {}
 
-    /** The reader must rest for so long, at the pace of the replica's node. */
-    private record Reply(Span span, long restMs) {}
+    /** The reader must rest for so long, at the pace of the replica's node, and then ask again if it was put off. */
+    private record Reply(Span span, long restMs, boolean putOff) {}
 
     private static final Method<Request, Reply> READ = new Method<>(
             "past.key-rows",
@@ -43,9 +43,9 @@ final class KeyRows {
             new Codec<>(
                     (out, reply) -> {
                         reply.span.write(out);
-                        out.putVarint(reply.restMs);
+                        out.putVarint(reply.restMs).putBoolean(reply.putOff);
                     },
-                    in -> new Reply(Span.read(in), in.getCount(Integer.MAX_VALUE))));
+                    in -> new Reply(Span.read(in), in.getCount(Integer.MAX_VALUE), in.getBoolean())));
 
     private KeyRows() {}
 
@@ -68,10 +68,19 @@ final class KeyRows {
                 services.links()
                         .rpc()
                         .askAny(services.control().replicas(rows), PATIENCE_MS, READ, new Request(rows, share, after)),
-                answer -> Async.after(loop, answer.value().restMs, answer.value().span));
+                answer -> Async.then(
+                        loop,
+                        Async.after(loop, answer.value().restMs, answer.value()),
+                        reply -> reply.putOff
+                                ? read(services, loop, rows, share, after)
+                                : CompletableFuture.completedFuture(reply.span)));
     }
 
     private static Reply pick(NodeServices services, Feed feed, Request request, long held) {
+        long putOffMs = services.pace().restBeforeReading(true);
+        if (putOffMs > 0) {
+            return new Reply(Span.empty(request.after, request.after), putOffMs, true);
+        }
         KeyedPlan plan = services.control()
                 .map()
                 .task(request.rows.owner())
@@ -92,7 +101,8 @@ final class KeyRows {
                                         request.after,
                                         held)),
                         false);
-        return new Reply(Feed.withoutLargeValues(picked[0]), services.pace().restAfterReading(nanos / 1e6, true));
+        return new Reply(
+                Feed.withoutLargeValues(picked[0]), services.pace().restAfterReading(nanos / 1e6, true), false);
     }
 
     private static Span pick(Clock clock, Feed feed, ItemShare share, long after, long held) {

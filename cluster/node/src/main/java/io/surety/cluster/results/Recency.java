@@ -2,6 +2,7 @@ package io.surety.cluster.results;
 
 import io.surety.control.catalog.ControlState;
 import io.surety.control.view.ControlView;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a view or a subscriber is at a task's newest results, or back in its history. Safe on any loop. */
 final class Recency {
@@ -22,6 +23,14 @@ final class Recency {
         return windowEnd
                 >= Math.min(wanted, task.results().safe())
                         - NEAR_RESULTS * task.entry().schedule().longestStepSeconds();
+    }
+
+    /** Whether a last window_end is decided, or will be within a few results. */
+    static boolean isSoon(@Nullable Long until, ControlState.StartedTask task) {
+        return until != null
+                && until
+                        <= task.results().safe()
+                                + NEAR_RESULTS * task.entry().schedule().longestStepSeconds();
     }
 
     boolean isLive() {

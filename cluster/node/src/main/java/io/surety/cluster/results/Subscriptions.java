@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's subscribers. They all end when it is cut off. Used on the main loop. */
 public final class Subscriptions {
     private static final int MAX_SUBSCRIBERS = 1_024;
+    private static final int FEW_VIEWS_OF_A_KEY = 4;
     private static final long LOOK_PERIOD_MS = 500;
     private static final long LAST_WINDOW_END =
             Instant.parse("+10000-01-01T00:00:00Z").getEpochSecond();
@@ -161,8 +162,9 @@ public final class Subscriptions {
     }
 
     /**
-     * A key that names the first column needs one partition. A reader of history gets a view of that key alone. Live ones
-     * would then each fetch every result, so they share a view of their partition, or one of all rows that is there anyway.
+     * A key that names the first column needs one partition. A reader of history gets a view of that key alone. Once live,
+     * each such view would fetch every result. So live readers, and a crowd that will be, share a view of their partition,
+     * or one of all rows that is there anyway.
      */
     private HashRange shareFor(TaskEntry task, ResultQuery query, long from) {
         ControlState state = services.control().state();
@@ -175,12 +177,13 @@ public final class Subscriptions {
                 || query.tracking().leaps() != ResultQuery.Leaps.NEVER) {
             return query.share();
         }
-        boolean brief =
-                query.until() != null && query.until() <= started.results().safe();
-        if (brief || !Recency.isNear(Math.max(from, started.oldestResult()), Long.MAX_VALUE, started)) {
+        boolean live = Recency.isNear(Math.max(from, started.oldestResult()), Long.MAX_VALUE, started);
+        long ofOneKey =
+                shared.keySet().stream().filter(kind -> kind.share.width() == 1).count();
+        if (Recency.isSoon(query.until(), started) || (!live && ofOneKey < FEW_VIEWS_OF_A_KEY)) {
             return own;
         }
-        if (shared.containsKey(new Kind(task.id(), true, HashRange.ALL, query.background()))) {
+        if (live && shared.containsKey(new Kind(task.id(), true, HashRange.ALL, query.background()))) {
             return HashRange.ALL;
         }
         return state.map().stream(task.streamId()).orElseThrow().currentPartitions().stream()
