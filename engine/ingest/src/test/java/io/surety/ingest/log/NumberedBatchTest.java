@@ -1,6 +1,7 @@
 package io.surety.ingest.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.ingest.Formats;
 import io.surety.ingest.PartitionListener;
@@ -13,10 +14,14 @@ import io.surety.ingest.machine.Ruling;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.numbered.NumberedFormat;
+import io.surety.protocol.numbered.NumberedWriter;
+import io.surety.protocol.numbered.Proof;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.HashKeyTable;
 import io.surety.workload.PlugStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -80,6 +85,56 @@ class NumberedBatchTest implements PartitionListener {
                     .isEqualTo(LongStream.of(plugs).sorted().toArray());
         }
         assertThat(machine.store().keys().reuses()).isGreaterThan(1000);
+    }
+
+    @Test
+    void aSendersOwnBytesAreLoggedIfTheirIdsAreItsKeys() {
+        apply(List.of(commandFor(START, 1, 2, 3)), START, Long.MIN_VALUE);
+        byte[] honest = numbered(START + 1, 2, 0, 3, 1);
+
+        assertThat(machine.ingestOf(load(honest, START), Stamp.NOW, START * 1000, 0)
+                        .batch())
+                .isSameAs(honest);
+        assertStale(numbered(START + 1, 2, 0, 1, 3), START);
+        assertStale(numbered(START + 1, 3, 0, 4, 1), START);
+    }
+
+    @Test
+    void anIdThatIsAboutToBeFreedGivesWayToItsKeyAndAFreedOneIsStale() {
+        apply(List.of(commandFor(START, 1, 2)), START, Long.MIN_VALUE);
+        var _ = load(numbered(START + 1, 0, 1, 1, 2), START);
+        long later = START + 100_000;
+        apply(List.of(commandFor(later, 2)), later, Long.MIN_VALUE);
+        byte[] sent = numbered(later + 1, 0, 1, 1, 2);
+        byte[] logged =
+                machine.ingestOf(load(sent, later), Stamp.NOW, later * 1000, 0).batch();
+        assertThat(ReadingBatch.decode(SCHEMA, NumberedFormat.strangersOf(logged))
+                        .keyOf(0))
+                .containsExactly(0L, 1L);
+
+        apply(List.of(), later, Long.MAX_VALUE);
+        assertThat(machine.store().keys().reuses()).isOne();
+        assertStale(sent, later);
+    }
+
+    /** Two rows, of plugs below 7. */
+    private static byte[] numbered(long second, int id, int otherId, long plug, long otherPlug) {
+        ReadingBatch batch = new ReadingBatch(SCHEMA, 2);
+        batch.resize(2);
+        Arrays.fill(batch.longs(SCHEMA.timeColumn()), second * 1000);
+        long home = Proof.fold(Proof.SEED, 0);
+        long proof = Proof.of(Proof.fold(home, plug), id) + Proof.of(Proof.fold(home, otherPlug), otherId);
+        return new NumberedWriter(SCHEMA)
+                .write(batch, new int[] {id, otherId}, proof)
+                .bytes();
+    }
+
+    private SentBatch load(byte[] sent, long second) {
+        return new SentBatch(SCHEMA).load(sent, machine.activeIds(), machine.activeAfter(second * 1000));
+    }
+
+    private void assertStale(byte[] sent, long second) {
+        assertThatThrownBy(() -> load(sent, second)).hasMessageContaining("send its keys");
     }
 
     private Command.Ingest commandFor(long second, long... plugs) {
