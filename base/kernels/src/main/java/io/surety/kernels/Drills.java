@@ -41,8 +41,6 @@ final class Drills {
         return List.of(
                 new Drill("extremes", this::extremes),
                 new Drill("markOthers", this::markOthers),
-                new Drill("endOfConsecutive", this::endOfConsecutive),
-                new Drill("raiseWhileWithin", this::raiseWhileWithin),
                 new Drill("markAny", this::markAny),
                 new Drill("spread", this::spread),
                 new Drill("narrow", this::narrow),
@@ -70,27 +68,6 @@ final class Drills {
         return kernels.markOthers(values, count, values[0], marks) + digest(marks, Marks.wordsOf(count));
     }
 
-    private long endOfConsecutive(Kernels kernels) {
-        int count = random.nextInt(mostValues + 1);
-        int gap = random.nextInt(mostValues);
-        for (int i = 0; i < count; i++) {
-            halves[i] = i == gap ? 0 : count + i;
-        }
-        return kernels.endOfConsecutive(halves, random.nextInt(count + 1), count);
-    }
-
-    private long raiseWhileWithin(Kernels kernels) {
-        int count = random.nextInt(mostValues + 1);
-        int from = random.nextInt(count + 1);
-        for (int i = 0; i < count; i++) {
-            values[i] = 10L + i % 7;
-            answers[i] = 0;
-        }
-        values[random.nextInt(mostValues)] = random.nextInt(8, 19);
-        answers[random.nextInt(mostValues)] = random.nextInt(8, 19);
-        return kernels.raiseWhileWithin(values, from, count, 10, 16, answers, from / 2) + digest(answers, count);
-    }
-
     private long markAny(Kernels kernels) {
         int count = drawValues();
         for (int i = 0; i < count; i++) {
@@ -114,7 +91,9 @@ final class Drills {
         int from = random.nextInt(count + 1);
         values[random.nextInt(mostValues)] = Integer.MAX_VALUE + 1L;
         boolean fit = kernels.narrow(values, from, count, random.nextInt(2), halves, 0);
-        kernels.widen(halves, answers, count - from);
+        for (int i = 0; i < count - from; i++) {
+            answers[i] = halves[i];
+        }
         return digest(answers, count - from) + (fit ? 1 : 0);
     }
 

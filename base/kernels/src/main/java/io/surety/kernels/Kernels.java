@@ -124,30 +124,6 @@ public sealed class Kernels extends BitLoops permits VectorKernels {
         }
     }
 
-    /** The first index past {@code from} whose id is not one more than the last, or {@code to}. */
-    public int endOfConsecutive(int[] ids, int from, int to) {
-        int i = from + 1;
-        while (i < to && ids[i] == ids[i - 1] + 1) {
-            i++;
-        }
-        return Math.min(i, to);
-    }
-
-    /**
-     * Copies values[from, to) to {@code into[at...]} for as long as each lies in [least, greatest] and is above the one that it
-     * replaces. Returns the index of the first that it left.
-     */
-    public int raiseWhileWithin(long[] values, int from, int to, long least, long greatest, long[] into, int at) {
-        for (int i = from; i < to; i++) {
-            long value = values[i];
-            if (value < least || value > greatest || value <= into[at + i - from]) {
-                return i;
-            }
-            into[at + i - from] = value;
-        }
-        return to;
-    }
-
     /** Copies the low halves of values[from, to), less a base, and says whether all of those fit an int. */
     public boolean narrow(long[] values, int from, int to, long base, int[] into, int at) {
         long lost = 0;
@@ -157,12 +133,6 @@ public sealed class Kernels extends BitLoops permits VectorKernels {
             lost |= value - Integer.MIN_VALUE;
         }
         return lost >>> Integer.SIZE == 0;
-    }
-
-    public void widen(int[] values, long[] into, int count) {
-        for (int i = 0; i < count; i++) {
-            into[i] = values[i];
-        }
     }
 
     /** Marks those of the first {@code count} values that lie in [low, high], and clears the last word's rest. */

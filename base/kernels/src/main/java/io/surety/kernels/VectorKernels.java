@@ -2,7 +2,6 @@ package io.surety.kernels;
 
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.L2I;
-import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.MAX;
 import static jdk.incubator.vector.VectorOperators.MIN;
@@ -139,45 +138,6 @@ final class VectorKernels extends Kernels {
             taken += Long.bitCount(bits);
         }
         expandFrom(whole, taken, values, marks, common, into, count);
-    }
-
-    @Override
-    public int endOfConsecutive(int[] ids, int from, int to) {
-        int i = from;
-        while (i < to - INTS.length()
-                && IntVector.fromArray(INTS, ids, i)
-                        .add(1)
-                        .eq(IntVector.fromArray(INTS, ids, i + 1))
-                        .allTrue()) {
-            i += INTS.length();
-        }
-        // One step that overlaps the last is quicker than up to 16 single ones.
-        int last = to - 1 - INTS.length();
-        return i > last
-                        && last >= from
-                        && IntVector.fromArray(INTS, ids, last)
-                                .add(1)
-                                .eq(IntVector.fromArray(INTS, ids, last + 1))
-                                .allTrue()
-                ? to
-                : super.endOfConsecutive(ids, i, to);
-    }
-
-    @Override
-    public int raiseWhileWithin(long[] values, int from, int to, long least, long greatest, long[] into, int at) {
-        int i = from;
-        for (; i <= to - LANES; i += LANES) {
-            LongVector next = LongVector.fromArray(LONGS, values, i);
-            LongVector old = LongVector.fromArray(LONGS, into, at + i - from);
-            if (next.lt(least)
-                    .or(next.compare(GT, greatest))
-                    .or(next.compare(LE, old))
-                    .anyTrue()) {
-                break;
-            }
-            next.intoArray(into, at + i - from);
-        }
-        return super.raiseWhileWithin(values, i, to, least, greatest, into, at + i - from);
     }
 
     @Override

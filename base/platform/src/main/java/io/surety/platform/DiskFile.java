@@ -33,6 +33,9 @@ public interface DiskFile extends AutoCloseable {
         return bytes;
     }
 
+    /** A hint that these bytes will soon be read, so that the read need not wait for the disk. It neither blocks nor fails. */
+    default void readAhead(long position, int length) {}
+
     void write(long position, byte[] from, int offset, int length);
 
     void truncate(long size);

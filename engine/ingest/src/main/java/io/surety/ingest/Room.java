@@ -22,7 +22,7 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
     private static final int BYTES_PER_TEXT_KEY = 120;
 
     /** Up to four slots of the hash table, and its rhythm. */
-    private static final int BYTES_OF_ANY_KEY = 16 + 19;
+    private static final int BYTES_OF_ANY_KEY = 16 + 10;
 
     /** A part of a key, its newest time or its newest sequence, in an array that has just grown. */
     private static final int BYTES_PER_KEYS_NUMBER = 10;

@@ -202,6 +202,10 @@ final class Segment {
         return in != null && Records.joinChunks(in, index.slide(item), firstChunk, end - start, in.array());
     }
 
+    void readAhead(int item) {
+        files.get(path).readAhead(index.position(item), index.endPosition(item) - index.position(item));
+    }
+
     private void write(byte[] bytes, int length) {
         files.get(path).write(sizeBytes, bytes, 0, length);
         sizeBytes += length;

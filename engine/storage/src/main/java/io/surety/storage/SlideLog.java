@@ -206,6 +206,15 @@ public final class SlideLog implements AutoCloseable {
         }
     }
 
+    /** A hint that a slide's value will soon be read. */
+    public void readAhead(long slide) {
+        Extent extent = coverage.following(slide - 1);
+        int item = extent == null ? -1 : extent.segment().index().countThrough(slide) - 1;
+        if (extent != null && item >= 0) {
+            extent.segment().readAhead(item);
+        }
+    }
+
     /** Makes everything held so far durable, even what was found on opening. Completes on the log's loop. */
     public CompletableFuture<Void> force() {
         CompletableFuture<Void> forced = new CompletableFuture<>();

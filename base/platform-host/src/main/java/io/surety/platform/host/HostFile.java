@@ -29,6 +29,7 @@ final class HostFile implements DiskFile {
     private final FileChannel channel;
     private final Executor forceThreads;
     private final Runnable forceName;
+    private final ReadAhead readAhead;
     private @Nullable CompletableFuture<Void> nextForce;
     private boolean forcing;
     private boolean closed;
@@ -48,6 +49,7 @@ final class HostFile implements DiskFile {
         this.channel = channel;
         this.forceThreads = forceThreads;
         this.forceName = forceName;
+        readAhead = new ReadAhead(path, forceThreads);
     }
 
     @Override
@@ -67,6 +69,11 @@ final class HostFile implements DiskFile {
                 done += count;
             }
         });
+    }
+
+    @Override
+    public void readAhead(long position, int length) {
+        readAhead.start(position, length);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.surety.ingest.hold;
 
 import io.surety.ingest.Formats;
+import io.surety.kernels.Marks;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
@@ -11,8 +12,16 @@ import org.jspecify.annotations.Nullable;
 public final class Habits {
     private static final int LAGS = 61;
 
+    /** By then the results of a close have mostly gone out. */
+    private static final int LEARNS_AFTER_MS = 300;
+
     private final BlockStore store;
     private Rhythms rhythms;
+
+    /** Results wait for a close, so the rhythms learn from it later, or when they are needed. Replicas may differ in when. */
+    private @Nullable Lesson unlearnt;
+
+    private long learnsAtMs;
     private ClosedSeconds closed;
     private final Censuses censuses = new Censuses();
 
@@ -31,7 +40,12 @@ public final class Habits {
         closed = new ClosedSeconds(closedThrough);
     }
 
+    /** As of the last slide to close. */
     public Rhythms rhythms() {
+        if (unlearnt != null) {
+            rhythms.learn(unlearnt);
+            unlearnt = null;
+        }
         return rhythms;
     }
 
@@ -73,6 +87,10 @@ public final class Habits {
 
     /** Call it after each batch. A backlog says nothing of the usual lag. */
     public void noteArrival(long clockMs, long dueThrough) {
+        learnsAtMs = Math.min(learnsAtMs, clockMs + LEARNS_AFTER_MS);
+        if (clockMs >= learnsAtMs) {
+            var _ = rhythms();
+        }
         long slide = store.newestSlide();
         if (slide > Math.max(newestSlide, dueThrough)) {
             newestSlide = slide;
@@ -100,14 +118,19 @@ public final class Habits {
         if (expired && judgedSince(through + 1, heldSlides) > through) {
             writeOffThrough(through);
         }
-        while (rhythms.through() < through) {
-            long next = rhythms.through() + 1;
-            long last = Math.min(through, store.nextOpen(next - 1));
-            if (takesCensus && last > askedAfter) {
-                long at = next == store.closedThrough() + 1 ? since : judgedSince(next, heldSlides);
-                censuses.add(next, rhythms.census(store.floor(), at).withFewRepeats());
+        for (long known = rhythms().through(); known < through; ) {
+            Lesson next = Lesson.after(known, through, store);
+            Rhythms before = rhythms();
+            if (takesCensus && next.slide() > askedAfter) {
+                long at = known == store.closedThrough() ? since : judgedSince(known + 1, heldSlides);
+                censuses.add(known + 1, before.census(store.floor(), at).withFewRepeats());
             }
-            rhythms.learnThrough(last, store, (slide, keys) -> closed.add(slide, store.rowsIn(slide), keys));
+            known = next.slide();
+            if (next.keyBits().length > 0) {
+                closed.add(known, store.rowsIn(known), Marks.count(next.keyBits(), next.keyBits().length));
+            }
+            unlearnt = next;
+            learnsAtMs = Long.MAX_VALUE;
         }
         if (takesCensus) {
             censuses.forgetThrough(askedAfter);
@@ -127,7 +150,7 @@ public final class Habits {
     }
 
     public void write(ByteWriter out) {
-        rhythms.write(out);
+        rhythms().write(out);
         closed.write(out);
         PackedLists.write(out, lagsMs);
         out.putLong(newestSlide).putLong(expiredFrom);
@@ -136,6 +159,7 @@ public final class Habits {
 
     public void restore(ByteReader in, int version) {
         rhythms = Rhythms.read(in, version);
+        unlearnt = null;
         closed = ClosedSeconds.read(in);
         lagsMs.clear();
         lagsMs.addAll(PackedLists.read(in));

@@ -7,7 +7,6 @@ import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.ObjIntConsumer;
 
 /** Each key's {@link Rhythm} and newest reading as of some slide, by its id. */
 public final class Rhythms {
@@ -57,20 +56,27 @@ public final class Rhythms {
         return copy;
     }
 
-    /** Takes in the open slides up to this one, and tells how many keys each has. */
-    public void learnThrough(long slide, BlockStore store, ObjIntConsumer<Long> onKeys) {
-        int ids = store.keys().idLimit();
-        if (ids > idLimit() || ids < idLimit() / 2) {
-            resize(ids + ids / 8);
+    /** Takes in the open slides up to this one. */
+    public void learnThrough(long slide, BlockStore store) {
+        while (through < slide) {
+            learn(Lesson.after(through, slide, store));
         }
-        store.forEachOpen(
-                through,
-                slide,
-                (readings, each) -> onKeys.accept(
-                        each, learn(each, readings.keyBits(store.keys().idLimit()), store.floor())));
-        reach(slide);
-        through = slide;
-        turnover.closedThrough(slide);
+    }
+
+    void learn(Lesson lesson) {
+        if (lesson.idLimit() > idLimit() || lesson.idLimit() < idLimit() / 2) {
+            resize(lesson.idLimit() + lesson.idLimit() / 8);
+        }
+        through = lesson.slide();
+        if (byId.isPastEra(through)) {
+            catchUp();
+            Arrays.fill(newestKeys, 0);
+            byId.reach(through);
+        }
+        if (lesson.keyBits().length > 0) {
+            learnKeys(through, lesson.keyBits(), lesson.floor());
+        }
+        turnover.closedThrough(through);
     }
 
     Turnover turnover() {
@@ -165,17 +171,14 @@ public final class Rhythms {
         return read;
     }
 
-    /** Runs at every replica, for every key of every second. Returns how many there are. */
-    private int learn(long slide, long[] keyBits, long floor) {
-        reach(slide);
-        int keys = 0;
+    /** Runs at every replica, for every key of every second. */
+    private void learnKeys(long slide, long[] keyBits, long floor) {
         boolean follows = newestSlide == slide - 1 && newestSlide > floor;
         for (int word = 0; word < newestKeys.length; word++) {
             long here = word < keyBits.length ? keyBits[word] : 0;
             long unchanged = follows ? here & newestKeys[word] & steadyKeys[word] : 0;
             catchUp(word, newestKeys[word] & ~unchanged);
             newestKeys[word] = here;
-            keys += Long.bitCount(here);
             repeats += Long.bitCount(unchanged)
                     + (here == unchanged ? 0 : learnWord(slide, word, here & ~unchanged, floor));
         }
@@ -183,15 +186,6 @@ public final class Rhythms {
         turnover.cameOn(slide, newcomers, cameBack);
         newcomers = 0;
         cameBack.clear();
-        return keys;
-    }
-
-    private void reach(long slide) {
-        if (byId.isPastEra(slide)) {
-            catchUp();
-            Arrays.fill(newestKeys, 0);
-            byId.reach(slide);
-        }
     }
 
     private void catchUp() {

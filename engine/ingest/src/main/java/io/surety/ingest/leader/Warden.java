@@ -295,7 +295,7 @@ final class Warden {
         Rhythms rhythms = machine.holds().habits().rhythms().copy();
         long last = slide;
         for (long work = 0; last < bound && work < MOST_WORK_A_CLOSE; last++) {
-            rhythms.learnThrough(last, store, (_, _) -> {});
+            rhythms.learnThrough(last, store);
             long next = last + 1;
             Debts debts = rolls.debts(next, next, rhythms, nowMs);
             Roll own = rolls.of(debts);

@@ -167,7 +167,9 @@ public final class Holds {
                 entryVersion < Formats.OWED_TO_DEADLINES ? 0 : mostHeldSlides(),
                 old != null ? through - old.closedCounts().size() : lendsAfter,
                 outage != null && !cutoffs.isBackfilling() && entryVersion >= Formats.CENSUSES);
-        habits.rhythms().forgetWhatIsNewerThan(entryVersion);
+        if (entryVersion < Formats.NEW_KEYS) {
+            habits.rhythms().forgetWhatIsNewerThan(entryVersion);
+        }
         if (outage == null || cutoffs.isBackfilling()) {
             habits.writeOffThrough(through);
         }

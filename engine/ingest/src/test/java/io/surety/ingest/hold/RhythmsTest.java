@@ -33,7 +33,7 @@ class RhythmsTest {
         for (long slide = 1; slide < 900; slide += random.nextInt(80) == 0 ? 3 : 1) {
             ReadingBatch batch = fleet(random, slide, slide / 200 % 2 == 0 ? 300 : 70);
             store.addAll(batch);
-            rhythms.learnThrough(slide, store, (_, keys) -> assertThat(keys).isEqualTo(batch.size()));
+            rhythms.learnThrough(slide, store);
             for (int row = 0; row < batch.size(); row++) {
                 int id = store.keys().find(batch, row);
                 Known last = expected.get(id);

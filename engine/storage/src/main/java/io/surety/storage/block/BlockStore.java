@@ -269,13 +269,13 @@ public final class BlockStore implements BlockSource {
 
     /**
      * Seals the oldest dense slides whose readings have mostly come, which makes them far smaller. That is taken to be so once later
-     * ones have half as many again. Says whether any has changed.
+     * ones have half as many. Says whether any has changed.
      */
     public boolean settle() {
         long done = 0;
         while (done < MOST_SETTLED_A_STEP && totals.settled().unsettled.size() > 1) {
             SlideReadings oldest = open.get(totals.unsettled.firstLong());
-            long lacking = oldest.looseRows() * 5L / 2;
+            long lacking = oldest.looseRows() * 3L / 2;
             for (LongIterator slides = totals.unsettled.iterator(); lacking > 0 && slides.hasNext(); ) {
                 lacking -= open.get(slides.nextLong()).looseRows();
             }
@@ -442,6 +442,9 @@ public final class BlockStore implements BlockSource {
     @Override
     public Tiles readTiles(long slide, int from, int to) {
         requireClosed(slide);
+        if (from == 0) {
+            logged.readAheadOf(slide);
+        }
         return logged.readTiles(slide, from, to);
     }
 
@@ -453,12 +456,14 @@ public final class BlockStore implements BlockSource {
      * @param keyIds by row
      */
     public void search(long slide, ReadingBatch batch, int[] rows, int[] keyIds, ObjIntConsumer<Verdict> onFound) {
+        requireClosed(slide);
         IntArrays.radixSortIndirect(rows, keyIds, false);
         for (int from = 0, end = 0; from < rows.length; from = end) {
             do {
                 end++;
             } while (end < rows.length && keyIds[rows[end]] - keyIds[rows[end - 1]] < MOST_KEYS_READ_OVER);
-            Tiles tiles = readTiles(slide, keyIds[rows[from]] / Tiles.KEYS, keyIds[rows[end - 1]] / Tiles.KEYS + 1);
+            Tiles tiles =
+                    logged.readTiles(slide, keyIds[rows[from]] / Tiles.KEYS, keyIds[rows[end - 1]] / Tiles.KEYS + 1);
             for (int i = from; i < end; i++) {
                 Verdict verdict = tiles.compare(layout, keyIds[rows[i]], batch, rows[i]);
                 if (verdict != null) {

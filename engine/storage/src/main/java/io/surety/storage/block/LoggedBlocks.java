@@ -15,6 +15,9 @@ final class LoggedBlocks {
     /** Larger slides are cached fewer at a time, and the one that was used last always. */
     private static final int CACHED_BYTES = 4 << 20;
 
+    /** The kernel reads ahead of smaller blocks by itself. */
+    private static final int LEAST_BYTES_AHEAD = 64 << 10;
+
     private final BlockColumns layout;
     private final Supplier<SlideLog> log;
     private final long origin;
@@ -22,6 +25,7 @@ final class LoggedBlocks {
     private final Stretches stretches;
     private final Long2ObjectLinkedOpenHashMap<Block> blocks = new Long2ObjectLinkedOpenHashMap<>();
     private long blockBytes;
+    private long lastReadAheadOf = Long.MIN_VALUE;
     private Runnable onCached = () -> {};
 
     LoggedBlocks(BlockColumns layout, Supplier<SlideLog> log, long origin) {
@@ -120,6 +124,20 @@ final class LoggedBlocks {
             onCached.run();
         }
         return tiles;
+    }
+
+    /**
+     * Has the disk fetch the block after one that is being read through. A window expires the next a second later, when it may have
+     * left the page cache, and the loop would wait for the disk.
+     */
+    void readAheadOf(long slide) {
+        if (slide != lastReadAheadOf && log.get().valueBytes(slide - 1, slide) >= LEAST_BYTES_AHEAD) {
+            lastReadAheadOf = slide;
+            long next = log.get().nextItem(slide);
+            if (next != Long.MAX_VALUE && !blocks.containsKey(next)) {
+                log.get().readAhead(next);
+            }
+        }
     }
 
     private byte[] headOf(long slide) {

@@ -2,6 +2,7 @@ package io.surety.storage.block;
 
 import io.surety.kernels.IntKernels;
 import io.surety.kernels.Kernels;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -14,6 +15,7 @@ final class RowPlanes {
     private int[] stamps = {};
     private int[][] lows = {};
     private int[][] highs = {};
+    private int[] idsOfRows = {};
     private int columns;
     private int size;
     private boolean wide;
@@ -23,6 +25,7 @@ final class RowPlanes {
         columns = layout.stored().length;
         if (columns > lows.length || stamps.length > Math.max(MOST_KEPT_ROWS, 8L * size)) {
             stamps = new int[0];
+            idsOfRows = new int[0];
             lows = new int[Math.max(columns, lows.length)][0];
             highs = new int[lows.length][0];
         }
@@ -45,7 +48,9 @@ final class RowPlanes {
     void addAll(int[] ids, long[][] values, int from, int to, long startMs) {
         int at = add(to - from);
         var _ = Kernels.best().narrow(values[columns], from, to, startMs, stamps, at);
-        addIds(ids, from, to - from, stamps, at);
+        idsOfRows = IntArrays.grow(idsOfRows, size, 0);
+        System.arraycopy(ids, from, idsOfRows, at, to - from);
+        addIds(idsOfRows, at, size, stamps);
         for (int position = 0; position < columns; position++) {
             if (!Kernels.best().narrow(values[position], from, to, 0, lows[position], at)) {
                 widen();
@@ -67,9 +72,10 @@ final class RowPlanes {
         }
     }
 
-    private static void addIds(int[] ids, int from, int count, int[] milliseconds, int at) {
-        for (int i = 0; i < count; i++) {
-            milliseconds[at + i] |= ids[from + i] << ListedRows.MILLISECOND_BITS;
+    /** The compiler makes vectors of this only if both arrays have the same index. */
+    private static void addIds(int[] ids, int from, int to, int[] milliseconds) {
+        for (int row = from; row < to; row++) {
+            milliseconds[row] |= ids[row] << ListedRows.MILLISECOND_BITS;
         }
     }
 

@@ -124,7 +124,7 @@ final class Sealer {
             int position = layout.positionAt(turn, layout.count());
             int start = out.size();
             if (position == layout.timePosition()) {
-                gatherBits(rows.stamps(), order.order(), 0, count, 0, memory.ints);
+                gatherBits(0, count, 0);
                 memory.codec.write(out, memory.ints, count);
             } else {
                 writeColumn(position, count);
@@ -137,34 +137,29 @@ final class Sealer {
     }
 
     private void writeKeys(int from, int to) {
-        gatherBits(rows.stamps(), order.order(), from, to, ListedRows.MILLISECOND_BITS, memory.ints);
+        gatherBits(from, to, ListedRows.MILLISECOND_BITS);
         IntKernels.best().append(out, memory.ints, to - from, 0, BlockFormat.KEY_BITS);
     }
 
     /** Ten bits of each stamp: its millisecond, or its key's place in the tile. */
-    private static void gatherBits(int[] stamps, int[] order, int from, int to, int shift, int[] into) {
-        for (int i = from; i < to; i++) {
-            into[i - from] = (stamps[order[i]] >>> shift) & ListedRows.MILLISECOND_MASK;
+    private void gatherBits(int from, int to, int shift) {
+        int[] ints = memory.ints;
+        order.gather(rows.stamps(), from, to, ints);
+        for (int i = 0; i < to - from; i++) {
+            ints[i] = (ints[i] >>> shift) & ListedRows.MILLISECOND_MASK;
         }
     }
 
     private void writeColumn(int position, int count) {
-        int[] sorted = order.order();
         if (rows.isWide()) {
             memory.values = LongArrays.grow(memory.values, count, 0);
             for (int i = 0; i < count; i++) {
-                memory.values[i] = rows.get(position, sorted[i]);
+                memory.values[i] = rows.get(position, order.rowAt(i));
             }
             memory.codec.write(out, memory.values, count);
         } else {
-            gather(rows.lows(position), sorted, count, memory.ints);
+            order.gather(rows.lows(position), 0, count, memory.ints);
             memory.codec.write(out, memory.ints, count);
-        }
-    }
-
-    private static void gather(int[] values, int[] order, int count, int[] into) {
-        for (int i = 0; i < count; i++) {
-            into[i] = values[order[i]];
         }
     }
 }

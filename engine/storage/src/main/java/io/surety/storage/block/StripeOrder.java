@@ -26,7 +26,13 @@ final class StripeOrder {
     /** A bit for each tile that may have chains. */
     private int unsortedTiles = -1;
 
+    /** Whether the rows are whole tiles that need no sorting, as when a fleet never skips and keeps its order. */
+    private boolean inOrder;
+
+    private int firstTile;
+
     // Of the tile at hand.
+    private int firstRow;
     private final int[] lastRowsOfTile = new int[Tiles.KEYS + IntKernels.SPARE];
     private final long[] present = new long[Tiles.WORDS];
     private int[] order = IntArrays.EMPTY_ARRAY;
@@ -52,10 +58,16 @@ final class StripeOrder {
         if (unsortedTiles != 0) {
             Arrays.fill(lastRows, NONE);
         }
+        inOrder = areFullTiles(stamps, size);
+        if (inOrder) {
+            unsortedTiles = 0;
+            firstTile = placeOf(stamps[0]) / Tiles.KEYS;
+            return ((1 << (size / Tiles.KEYS)) - 1) << firstTile;
+        }
         int tiles = 0;
         int anyEarlier = NONE;
         for (int row = 0; row < size; row++) {
-            int place = (stamps[row] >>> ListedRows.MILLISECOND_BITS) & (KEYS - 1);
+            int place = placeOf(stamps[row]);
             int earlier = lastRows[place];
             lastRows[place] = row;
             earlierRows[row] = earlier;
@@ -67,8 +79,41 @@ final class StripeOrder {
         return tiles;
     }
 
-    /** Finds {@link #order}, {@link #present} and {@link #firsts} of one of its tiles, and returns how many rows that has. */
+    private static int placeOf(int stamp) {
+        return (stamp >>> ListedRows.MILLISECOND_BITS) & (KEYS - 1);
+    }
+
+    private static boolean areFullTiles(int[] stamps, int size) {
+        if (size == 0 || size % Tiles.KEYS != 0) {
+            return false;
+        }
+        int first = (stamps[0] >>> ListedRows.MILLISECOND_BITS) & -Tiles.KEYS;
+        int differences = 0;
+        for (int row = 0; row < size; row++) {
+            differences |= (stamps[row] >>> ListedRows.MILLISECOND_BITS) ^ (first + row);
+        }
+        return differences == 0;
+    }
+
+    /** Copies a plane's values of the tile's rows [from, to), in their order. */
+    void gather(int[] plane, int from, int to, int[] into) {
+        if (inOrder) {
+            System.arraycopy(plane, rowAt(from), into, 0, to - from);
+            return;
+        }
+        for (int i = from; i < to; i++) {
+            into[i - from] = plane[order[i]];
+        }
+    }
+
+    /** Finds the order, {@link #present} and {@link #firsts} of one of its tiles, and returns how many rows that has. */
     int sort(int tile) {
+        if (inOrder) {
+            firstRow = (tile - firstTile) * Tiles.KEYS;
+            Arrays.fill(present, -1);
+            firsts = Tiles.KEYS;
+            return firsts;
+        }
         System.arraycopy(lastRows, tile * Tiles.KEYS, lastRowsOfTile, 0, Tiles.KEYS);
         Arrays.fill(lastRows, tile * Tiles.KEYS, (tile + 1) * Tiles.KEYS, NONE);
         unsortedTiles &= ~(1 << tile);
@@ -83,8 +128,8 @@ final class StripeOrder {
         return end;
     }
 
-    int[] order() {
-        return order;
+    int rowAt(int turn) {
+        return inOrder ? firstRow + turn : order[turn];
     }
 
     long[] present() {

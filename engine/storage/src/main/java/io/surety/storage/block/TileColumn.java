@@ -90,17 +90,20 @@ public final class TileColumn {
         in.skip(BitLoops.packedBytes(others, width));
     }
 
-    /** One of a column's values, with no other decoded. */
-    long get(ByteReader in, int count, int row) {
+    /** Skips a column, but for one of its values. */
+    static long get(ByteReader in, int count, int row) {
         int width = in.getByte();
         int index = row;
         int others = count;
         if (width == ZEROS) {
-            others = readMarks(in, count);
-            if ((marks[row >>> 6] & 1L << row) == 0) {
-                return 0;
+            others = 0;
+            for (int word = 0; word < Marks.wordsOf(count); word++) {
+                long marks = in.getLong();
+                if (word == row >>> 6) {
+                    index = (marks & 1L << row) == 0 ? -1 : others + Long.bitCount(marks & ((1L << row) - 1));
+                }
+                others += Long.bitCount(marks);
             }
-            index = Marks.countBefore(marks, row);
             width = in.getByte();
         }
         if (!BitLoops.isWidth(width)) {
@@ -108,7 +111,7 @@ public final class TileColumn {
         }
         long base = in.getSigned();
         int at = in.skip(BitLoops.packedBytes(others, width));
-        return width == 0 ? base : base + BitLoops.packedAt(in.array(), at, width, index);
+        return index < 0 ? 0 : base + BitLoops.packedAt(in.array(), at, width, index);
     }
 
     private boolean mayHaveZeros() {

@@ -51,6 +51,7 @@ public final class Tiles {
 
     private int[] keyIds = IntArrays.EMPTY_ARRAY;
     private int[] places = IntArrays.EMPTY_ARRAY;
+    private long[] single = LongArrays.EMPTY_ARRAY;
     private final NarrowColumn narrow = new NarrowColumn();
     private int narrowed = NONE;
     private boolean fits;
@@ -171,40 +172,41 @@ public final class Tiles {
         if (!seek(keyId / KEYS) || number() != keyId / KEYS || (present[word] & 1L << keyId) == 0) {
             return null;
         }
-        int first = Marks.countBefore(present, keyId % KEYS);
-        int saved = compareMoments(first, batch, row) == 0 ? first : findExtra(keyId % KEYS, batch, row);
-        return saved < 0
-                ? null
-                : known.compareValues(position -> valueAt(positionOf(known.stored()[position]), saved), batch, row);
+        int turns = layout.count() + known.nullables();
+        single = LongArrays.grow(single, turns, 0);
+        if (compareMoments(Marks.countBefore(present, keyId % KEYS), turns, batch, row) != 0
+                && !findExtra(keyId % KEYS, turns, batch, row)) {
+            return null;
+        }
+        return known.compareValues(position -> single[positionOf(known.stored()[position])], batch, row);
     }
 
-    private int findExtra(int key, ReadingBatch batch, int row) {
+    private boolean findExtra(int key, int turns, ReadingBatch batch, int row) {
         for (int low = firsts, high = size; low < high; ) {
             int middle = (low + high) >>> 1;
             int byKey = (int) BitLoops.packedAt(bytes, extrasStart, BlockFormat.KEY_BITS, middle - firsts) - key;
-            int order = byKey != 0 ? byKey : compareMoments(middle, batch, row);
+            int order = byKey != 0 ? byKey : compareMoments(middle, turns, batch, row);
             if (order == 0) {
-                return middle;
+                return true;
             } else if (order < 0) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        return -1;
+        return false;
     }
 
-    private int compareMoments(int saved, ReadingBatch batch, int row) {
-        int byTime = Long.compare(valueAt(layout.timePosition(), saved), layout.millisecondOf(batch, row));
+    /** Leaves the saved row's first so many columns in {@link #single}. */
+    private int compareMoments(int saved, int turns, ReadingBatch batch, int row) {
+        ByteReader in = readerAt(0);
+        for (int position = 0; position < turns; position++) {
+            single[position] = has(position, in) ? TileColumn.get(in, size, saved) : 0;
+        }
+        int byTime = Long.compare(single[layout.timePosition()], layout.millisecondOf(batch, row));
         return byTime != 0 || !layout.sequenced()
                 ? byTime
-                : Long.compare(valueAt(layout.valueCount(), saved), batch.sequenceOf(row));
-    }
-
-    /** The time comes as a millisecond. */
-    private long valueAt(int position, int row) {
-        ByteReader in = readerAt(position);
-        return has(position, in) ? codec.get(in, size, row) : 0;
+                : Long.compare(single[layout.valueCount()], batch.sequenceOf(row));
     }
 
     private int positionOf(int column) {

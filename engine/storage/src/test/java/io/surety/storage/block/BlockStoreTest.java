@@ -4,6 +4,8 @@ import static io.surety.storage.block.SampleReadings.SLIDE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.platform.Disk;
+import io.surety.platform.DiskFile;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -12,6 +14,8 @@ import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -137,6 +141,48 @@ class BlockStoreTest {
 
         assertSameTiles(store.readTiles(SLIDE, 15, 30), whole.tiles(15, 30));
         assertThatThrownBy(() -> store.readTiles(SLIDE, 15, 31)).isInstanceOf(MissingSlidesException.class);
+    }
+
+    @Test
+    void readingALargeBlockFromItsStartHasTheDiskFetchTheNext() {
+        List<List<Object>> hints = new ArrayList<>();
+        Disk disk = proxyOf(Disk.class, (_, call, arguments) -> {
+            Object result = call.invoke(host.disk(), arguments);
+            return !(result instanceof DiskFile file)
+                    ? result
+                    : proxyOf(
+                            DiskFile.class,
+                            (_, use, its) -> use.getName().equals("readAhead")
+                                    ? hints.add(List.of(its))
+                                    : use.invoke(file, its));
+        });
+        SlideLog hinted = SlideLog.open(disk, "hinted", host.loop());
+        BlockStore blocks = new BlockStore(SCHEMA, () -> hinted, SLIDE - 1, 1);
+        ReadingBatch batch = SampleReadings.of(new Random(1), SCHEMA, 1);
+        for (long slide = SLIDE; slide <= SLIDE + 2; slide += 2) {
+            batch.longs(0)[0] = BlockColumns.startMs(slide);
+            for (int id = 0; id < 100_000; id++) {
+                batch.longs(2)[0] = 31L * id % 1000;
+                blocks.openOrStart(slide).add(id, batch, 0);
+            }
+        }
+        blocks.closeThrough(SLIDE + 2);
+        blocks.dropCaches();
+
+        var _ = blocks.readTiles(SLIDE, 64, 128);
+        assertThat(hints).isEmpty();
+        var _ = blocks.readTiles(SLIDE, 0, 64);
+        var _ = blocks.readTiles(SLIDE, 0, 64);
+        var _ = blocks.readTiles(SLIDE + 2, 0, 64);
+
+        int length = hinted.get(SLIDE).length;
+        assertThat(hints).hasSize(1);
+        assertThat((long) hints.getFirst().getFirst()).isBetween((long) length, length + 1000L);
+        assertThat((int) hints.getFirst().getLast()).isBetween(length, length + 1000);
+    }
+
+    private static <T> T proxyOf(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 
     private byte[] logSortedBlock() throws IOException {
