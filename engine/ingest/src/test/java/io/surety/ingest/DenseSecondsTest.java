@@ -190,22 +190,23 @@ class DenseSecondsTest implements PartitionListener {
     }
 
     @Test
-    void aFewRowsThatWidenEveryTilePassTheRoomByOneTileAtMost() {
+    void aFewWideRowsAmongNarrowOnesPassTheRoomByOneRowAtMost() {
         PartitionMachine machine = machine();
         assertThat(apply(machine, entryOf(machine, batchOf(0, KEYS, row -> row, _ -> 0))))
                 .isEmpty();
         room = new Room(Integer.MAX_VALUE, 80_000);
         // In one entry, so that nothing is packed between them.
         List<ReadingBatch> batches = new ArrayList<>();
-        for (long timeMs = 1000; timeMs <= 3000; timeMs += 1000) {
+        for (long timeMs = 1000; timeMs <= 9000; timeMs += 1000) {
             batches.add(batchOf(timeMs, KEYS / 2, row -> 2L * row, _ -> 0));
             batches.add(batchOf(timeMs + 1, KEYS / 1024, row -> 1024L * row + 1, _ -> Long.MAX_VALUE));
+            batches.add(batchOf(timeMs + 2, KEYS / 2, row -> 2L * row + 1, _ -> 0));
         }
 
         assertThat(apply(machine, entryOf(machine, batches.toArray(ReadingBatch[]::new))))
                 .contains(Ruling.Finding.NO_ROOM);
         assertThat(machine.openBytes() - Room.bytesOf(SCHEMA, 0, room.openReadings()))
-                .isBetween(0L, 2 * machine.store().mostBytesOfTile());
+                .isBetween(0L, (long) Room.bytesPerOpenReading(SCHEMA));
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.surety.ingest.FleetTrace.Kind;
 import io.surety.ingest.FleetTrace.Order;
 import io.surety.ingest.hold.Debts;
 import io.surety.ingest.hold.HoldRule;
+import io.surety.ingest.hold.Rhythms;
 import io.surety.ingest.hold.Roll;
 import io.surety.ingest.leader.Rolls;
 import io.surety.ingest.machine.PartitionMachine;
@@ -192,12 +193,13 @@ class HoldRuleTest {
                 .second();
         Roll roll = stream.groups.stream()
                 .map(group -> (PartitionMachine) group.machine)
-                .map(each -> new Rolls(stream, each)
-                        .of(new Debts(
-                                each.store(),
-                                each.early().sightings(),
-                                each.holds().habits().rhythms(),
-                                second)))
+                .map(each -> {
+                    Rhythms rhythms = each.holds().habits().rhythms();
+                    Debts debts = new Debts(each.store(), each.early().sightings(), rhythms, second);
+                    Rolls rolls = new Rolls(stream, each);
+                    rolls.findReplacements(debts, rhythms);
+                    return rolls.of(debts);
+                })
                 .reduce(Roll::plus)
                 .orElseThrow();
         long writtenOff = machine.holds().habits().rhythms().writtenOffThrough();

@@ -148,6 +148,24 @@ class ReplacedKeysTest {
         assertSavesTheBacklog();
     }
 
+    /** A partition with so many keys asks no other, and looks for replaced ones only when it lacks readings. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLargePartitionTellsReplacedKeysFromAnOutage(boolean replaced) {
+        add(21_000, _ -> 0);
+        if (replaced) {
+            replace(0, 2_200, 20, 1, false);
+        } else {
+            cutOff(0, 2_200, 20);
+        }
+
+        play(1, replaced ? 35 : 65);
+
+        assertThat(refused).isZero();
+        assertThat(secondsHeld > 0).isEqualTo(!replaced);
+        assertThat(secondsHeld).isLessThan(35);
+    }
+
     private void add(int count, IntUnaryOperator firstSecond) {
         for (int plug = 0; plug < count; plug++) {
             plugs.add(new Plug(plugs.size() / 10, plugs.size(), firstSecond.applyAsInt(plug)));

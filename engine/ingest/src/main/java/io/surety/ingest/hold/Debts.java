@@ -43,30 +43,41 @@ public final class Debts {
     private final List<Gap> pastFence = new ArrayList<>();
     private final long[] soughtAtHeirs;
     private final int reported;
+    private final int keysExamined;
     private final Long2IntOpenHashMap owingByHome = new Long2IntOpenHashMap();
     private final Loss loss;
-    private final Replacements replacements;
+    private Replacements replacements = Replacements.NONE;
     private boolean firm;
     private final Long2IntOpenHashMap provenByHome = new Long2IntOpenHashMap();
     private final LongSet steadyHomes = new LongOpenHashSet();
 
-    /** The rhythms are as of some earlier slide. */
+    /** The rhythms are as of some earlier slide. No key counts as replaced until {@link #findReplacements}. */
     public Debts(BlockStore store, Sightings sightings, Rhythms rhythms, Second second) {
         this.second = second;
 
         BitSet here = sightings.keysIn(second.slide);
         reported = here.cardinality();
         int ids = Math.min(rhythms.idLimit(), store.keys().idLimit());
+        keysExamined = Math.max(0, ids - reported);
         long awaitedFrom = Math.clamp(rhythms.writtenOffThrough() + 1, second.since - Turnover.SECONDS, second.since);
         Long2IntOpenHashMap arrearsBySlide = new Long2IntOpenHashMap();
         for (int id = here.nextClearBit(0); id < ids; id = here.nextClearBit(id + 1)) {
             examine(id, rhythms, sightings, awaitedFrom, arrearsBySlide);
         }
         loss = rhythms.turnover().lossBefore(second.since, arrearsBySlide);
-        replacements = Replacements.find(store, sightings, rhythms, second, owing);
         soughtAtHeirs = pastFence.stream()
                 .mapToLong(gap -> sightings.fingerprint(gap.id))
                 .toArray();
+    }
+
+    /** Call it before the store changes, with the same rhythms. */
+    public void findReplacements(BlockStore store, Sightings sightings, Rhythms rhythms) {
+        replacements = Replacements.find(store, sightings, rhythms, second, owing);
+    }
+
+    /** How many keys it has looked at one by one, about. */
+    public int keysExamined() {
+        return keysExamined;
     }
 
     /** For a key that the second lacks. */

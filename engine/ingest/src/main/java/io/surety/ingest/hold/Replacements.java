@@ -69,19 +69,28 @@ public final class Replacements {
         Long2IntOpenHashMap owing = new Long2IntOpenHashMap();
         // The newest slide's readings have only begun to come.
         long judged = Math.min(Math.min(last, second.fence()), Math.max(second.slide(), second.horizon() - 1));
-        BitSet reporting = BitSet.valueOf(store.keysPast(judged - 1));
-        int ids = Math.min(rhythms.idLimit(), store.keys().idLimit());
-        for (int id = reporting.nextClearBit(0); id < ids; id = reporting.nextClearBit(id + 1)) {
-            long seen = rhythms.lastSlide(id);
-            Rhythm rhythm = rhythms.of(id);
-            if (seen == KeyRhythms.NEVER
-                    || !rhythm.isProven()
-                    || (seen <= store.floor() && sightings.hasReadingPast(id, rhythms.through()))) {
-                continue;
+        BitSet silent = BitSet.valueOf(store.keysPast(judged - 1));
+        silent.flip(0, store.keys().idLimit());
+        // While a partition lags all its keys are silent, so each slide takes at once those that were last seen in it.
+        for (long slide = Math.max(judged - 1, rhythms.through()); slide >= rhythms.through() && !silent.isEmpty(); slide--) {
+            boolean open = slide > rhythms.through();
+            BitSet some = (BitSet) silent.clone();
+            if (open) {
+                some.and(sightings.keysIn(slide));
             }
-            long from = Math.max(seen, sightings.last(id, rhythms.through() + 1, judged));
-            long missed = from + rhythm.longest();
-            if (first <= missed && missed <= judged) {
+            silent.andNot(some);
+            for (int id = some.nextSetBit(0); id >= 0 && id < rhythms.idLimit(); id = some.nextSetBit(id + 1)) {
+                long seen = rhythms.lastSlide(id);
+                Rhythm rhythm = rhythms.of(id);
+                long from = open ? slide : seen;
+                long missed = from + rhythm.longest();
+                if (seen == KeyRhythms.NEVER
+                        || !rhythm.isProven()
+                        || missed < first
+                        || missed > judged
+                        || (seen <= store.floor() && sightings.hasReadingPast(id, rhythms.through()))) {
+                    continue;
+                }
                 stopped.addTo(missed, 1);
                 if (from < second.slide() && owes.get(id)) {
                     owing.addTo(missed, 1);

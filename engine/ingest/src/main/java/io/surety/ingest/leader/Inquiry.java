@@ -77,6 +77,15 @@ public final class Inquiry {
                         || (peers(debts, own).isEmpty() && !isShort(debts, own, below)));
     }
 
+    /** Replaced keys only make up for what a second lacks. So a large partition that lacks nothing need not look for them. */
+    boolean needsReplacements(Debts debts, double below) {
+        if (machine.store().keys().size() <= KEYS_THAT_TELL || debts.second().fence() != Tenure.UNDECIDED) {
+            return true;
+        }
+        Roll own = rolls.of(debts);
+        return !isPlainlyWhole(debts, own, below) || HoldRule.isShortAlone(own, own, debts.second(), below);
+    }
+
     /** The outcome comes at once unless others must be asked. */
     void judge(Debts debts, double below, Consumer<Outcome> then) {
         Roll own = rolls.of(debts);

@@ -36,6 +36,16 @@ public final class Rolls {
 
     /** What the keys owe a slide. {@code oldestOpen} is the slide after the last that the rhythms know. */
     public Debts debts(long slide, long oldestOpen, Rhythms rhythms, long clockMs) {
+        Debts debts = debtsWithoutReplacements(slide, oldestOpen, rhythms, clockMs);
+        findReplacements(debts, rhythms);
+        return debts;
+    }
+
+    public void findReplacements(Debts debts, Rhythms rhythms) {
+        debts.findReplacements(store, machine.early().sightings(), rhythms);
+    }
+
+    Debts debtsWithoutReplacements(long slide, long oldestOpen, Rhythms rhythms, long clockMs) {
         return new Debts(
                 store,
                 machine.early().sightings(),

@@ -34,6 +34,7 @@ final class Warden {
     private final Rolls rolls;
     private final Inquiry inquiry;
     private final EarlyCloser earlyCloser;
+    private final ReviewPace pace = new ReviewPace();
     private final long ledSinceMs;
     private @Nullable Hold hold;
 
@@ -108,8 +109,10 @@ final class Warden {
                 commit(new Command.Close(Math.min(due, context.givenUpThrough())));
             } else if (context.senders().decides()) {
                 closeAsDeclared(next, due, outage, nowMs);
-            } else {
+            } else if (!pace.mayWait(next, context.mayHaveMore(next), nowMs)) {
                 examine(next, outage, nowMs);
+            } else if (pace.wasShort() || context.senders().isSurelyBehind(next)) {
+                awaitBacklog(nowMs);
             }
         }
         context.holds(hold);
@@ -122,8 +125,12 @@ final class Warden {
         }
         wakeAtMs = Long.MAX_VALUE;
         if (last < slide) {
-            Debts debts = debtsOfOldest(slide, nowMs);
-            announceHold(debts, rolls.of(debts), 0, Hold.Outlook.LACKING, outage, nowMs);
+            if (!pace.mayWait(slide, true, nowMs)) {
+                Debts debts = rolls.debtsWithoutReplacements(slide, slide, machine.holds().habits().rhythms(), nowMs);
+                Roll own = rolls.of(debts);
+                pace.held(slide, false, wakeAtMs, debts.keysExamined(), own.keys().reported(), nowMs);
+                announceHold(debts, own, 0, Hold.Outlook.LACKING, outage, nowMs);
+            }
         } else if (LongStream.rangeClosed(slide, last).anyMatch(context::isAwaitedAfterStop)) {
             closeIfFilled(slide, last, outage, nowMs);
         } else {
@@ -159,7 +166,11 @@ final class Warden {
     private void examine(long slide, Outage outage, long nowMs) {
         busy = true;
         long appliedMs = machine.clockMs();
-        Debts debts = debtsOfOldest(slide, nowMs);
+        Rhythms rhythms = machine.holds().habits().rhythms();
+        Debts debts = rolls.debtsWithoutReplacements(slide, slide, rhythms, nowMs);
+        if (inquiry.needsReplacements(debts, outage.below())) {
+            rolls.findReplacements(debts, rhythms);
+        }
         inquiry.judge(debts, outage.below(), outcome -> {
             busy = false;
             if (!stopped && slide > Math.max(store.closedThrough(), machine.lateThrough())) {
@@ -196,6 +207,7 @@ final class Warden {
                 awaitBacklog(nowMs);
             }
             Roll own = outcome.own();
+            pace.held(slide, outcome.isShort() && outcome.sure(), wakeAtMs, debts.keysExamined(), own.keys().reported(), nowMs);
             announceHold(
                     debts,
                     own,
@@ -289,7 +301,8 @@ final class Warden {
 
     /** The last of the seconds after one, up to a bound, that are all plainly whole and pass a test. */
     private long lastWholeAfter(long slide, long bound, double below, long nowMs, BiPredicate<Long, Roll> mayClose) {
-        if (bound <= slide) {
+        // Looking ahead copies the rhythms, and has them learn a second that they will learn again.
+        if (bound <= slide || store.keys().idLimit() > MOST_WORK_A_CLOSE / 4) {
             return slide;
         }
         Rhythms rhythms = machine.holds().habits().rhythms().copy();

@@ -96,7 +96,7 @@ final class DenseRows {
         RowPlanes one = planes();
         one.addOne(id, columns, row, startMs);
         if (one.isWide() && !wide) {
-            var _ = seal();
+            settle();
             wide = true;
             dealt = new DealtRows(layout, spares, true);
         }
@@ -148,7 +148,7 @@ final class DenseRows {
 
     /** Tables are left out, since what becomes of their rows depends on which way they are added. */
     private boolean wantsToDefer(ReadingBatch batch) {
-        return settledRows == 0
+        return (settledRows == 0 || wantsSettling())
                 && !layout.sequenced()
                 && !batch.schema().ofTable()
                 && !spares.keysRepeat()
