@@ -25,7 +25,7 @@ public final class Debts {
             long slide, long since, long knownAfter, long horizon, long newFrom, long fence, NavigableSet<Long> full) {}
 
     /** A key's gap, which covers the second and reaches the fence. */
-    private record Gap(int id, long home, long from, Rhythm rhythm) {}
+    private record Gap(int id, long home, long from, long rhythm) {}
 
     private final Second second;
     private final BitSet owing = new BitSet();
@@ -83,28 +83,28 @@ public final class Debts {
     /** For a key that the second lacks. */
     private void examine(int id, Rhythms rhythms, Sightings sightings, long awaitedFrom, Long2IntOpenHashMap arrears) {
         long last = rhythms.lastSlide(id);
-        Rhythm rhythm = rhythms.of(id);
-        if (last <= second.knownAfter || !rhythm.isKept() || last + rhythm.shortest() > second.slide) {
+        long rhythm = rhythms.of(id);
+        if (last <= second.knownAfter || !Rhythm.isKept(rhythm) || last + Rhythm.shortest(rhythm) > second.slide) {
             return;
         }
-        boolean hadLeft = last + rhythm.longest() < awaitedFrom;
+        boolean hadLeft = last + Rhythm.longest(rhythm) < awaitedFrom;
         if (hadLeft && !sightings.hasReadingPast(id, rhythms.through())) {
             return;
         }
-        long oldest = Math.max(rhythms.through() + 1, second.slide - rhythm.tolerated());
+        long oldest = Math.max(rhythms.through() + 1, second.slide - Rhythm.tolerated(rhythm));
         long from = Math.max(last, sightings.last(id, oldest, second.slide - 1));
-        long missed = from + rhythm.longest();
-        long dueAgain = Math.max(from + rhythm.tolerated(), second.slide + rhythm.longest() - 1);
+        long missed = from + Rhythm.longest(rhythm);
+        long dueAgain = Math.max(from + Rhythm.tolerated(rhythm), second.slide + Rhythm.longest(rhythm) - 1);
         if (missed >= second.since) {
-            follow(id, from, rhythms, sightings);
+            follow(id, from, rhythm, sightings);
         } else if (hadLeft) {
             // It has come on again in an open second, which the rhythms have yet to learn.
             undecided.set(id);
-        } else if (from + rhythm.tolerated() <= second.fence
+        } else if (from + Rhythm.tolerated(rhythm) <= second.fence
                 && !mayHaveBeenRefused(from, second.slide)
                 && sightings.next(id, second.slide, dueAgain) > dueAgain) {
             stopped.set(id);
-            if (rhythm.isProven()) {
+            if (Rhythm.isProven(rhythm)) {
                 inArrears.set(id);
                 arrears.addTo(missed, 1);
             }
@@ -178,42 +178,43 @@ public final class Debts {
     }
 
     /** For a key whose gap covers the second. */
-    private void follow(int id, long from, Rhythms rhythms, Sightings sightings) {
-        Rhythm rhythm = rhythms.of(id);
-        long due = from + rhythm.shortest();
-        long lastTolerated = from + rhythm.tolerated();
+    private void follow(int id, long from, long rhythm, Sightings sightings) {
+        long due = from + Rhythm.shortest(rhythm);
+        long lastTolerated = from + Rhythm.tolerated(rhythm);
         if (due > second.slide || mayHaveBeenRefused(due, lastTolerated)) {
             return;
         }
         long next = sightings.next(id, second.slide, lastTolerated);
         if (next == Long.MAX_VALUE && lastTolerated > second.fence) {
-            pastFence.add(new Gap(id, sightings.fingerprint(id, 1), from, rhythms.of(id)));
+            pastFence.add(new Gap(id, sightings.fingerprint(id, 1), from, rhythm));
             undecided.set(id);
         } else if (owes(id, from, rhythm, next)) {
-            charge(id, sightings.fingerprint(id, 1), rhythms.of(id));
+            charge(id, sightings.fingerprint(id, 1), rhythm);
         }
     }
 
     /** If a key does not, it notes what else its gap says. */
-    private boolean owes(int id, long from, Rhythm rhythm, long next) {
-        if (next == Long.MAX_VALUE ? from + rhythm.longest() <= second.horizon : next > from + rhythm.tolerated()) {
+    private boolean owes(int id, long from, long rhythm, long next) {
+        if (next == Long.MAX_VALUE
+                ? from + Rhythm.longest(rhythm) <= second.horizon
+                : next > from + Rhythm.tolerated(rhythm)) {
             return true;
         } else if (next == Long.MAX_VALUE) {
             undecided.set(id);
-        } else if (next - from >= 2L * rhythm.shortest()) {
-            (rhythm.skips() ? skipped : lapsed).set(id);
+        } else if (next - from >= 2L * Rhythm.shortest(rhythm)) {
+            (Rhythm.skips(rhythm) ? skipped : lapsed).set(id);
         }
         return false;
     }
 
-    private void charge(int id, long home, Rhythm rhythm) {
+    private void charge(int id, long home, long rhythm) {
         owing.set(id);
         owingByHome.addTo(home, 1);
-        firm |= !rhythm.skips();
-        if (rhythm.isPastLuck()) {
+        firm |= !Rhythm.skips(rhythm);
+        if (Rhythm.isPastLuck(rhythm)) {
             provenByHome.addTo(home, 1);
         }
-        if (rhythm.isProven() && !rhythm.skips() && steadyHomes.size() < HoldRule.HOMES_PAST_CHANCE) {
+        if (Rhythm.isProven(rhythm) && !Rhythm.skips(rhythm) && steadyHomes.size() < HoldRule.HOMES_PAST_CHANCE) {
             steadyHomes.add(home);
         }
     }

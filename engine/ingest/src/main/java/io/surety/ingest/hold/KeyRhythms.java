@@ -12,13 +12,18 @@ import java.util.Arrays;
 final class KeyRhythms {
     static final long NEVER = Long.MIN_VALUE;
 
-    private static final long RHYTHM_MASK = (1L << Rhythm.USUAL_BITS) - 1;
+    // A cell, from the lowest bit: the proof, the shortest gap, the longest's excess over that, and the slide.
+    private static final int SHORTEST_BITS = 13;
+    private static final int EXCESS_BITS = 9;
+    private static final int EXCESS_AT = Rhythm.PROOF_BITS + SHORTEST_BITS;
+    private static final int RHYTHM_BITS = EXCESS_AT + EXCESS_BITS;
+    private static final long RHYTHM_MASK = (1L << RHYTHM_BITS) - 1;
 
-    /** In place of a rhythm that is among the {@link #slow} ones. No rhythm has so many gaps. */
+    /** In place of a rhythm that is among the {@link #slow} ones, whose gaps pass 85 minutes. No proof has so many gaps. */
     private static final long SLOW = 7;
 
     /** Slides count from the era before the present one, so a key is forgotten after 34 years at least. */
-    private static final long ERA = 1L << (Long.SIZE - Rhythm.USUAL_BITS - 1);
+    private static final long ERA = 1L << (Long.SIZE - RHYTHM_BITS - 1);
 
     /** A cell's high bits are its slide less this, or 0 for never. */
     private long base;
@@ -55,8 +60,7 @@ final class KeyRhythms {
     void reach(long slide) {
         long shift = baseAt(slide) - base;
         for (int id = 0; id < cells.length; id++) {
-            cells[id] = Math.max(0, (cells[id] >>> Rhythm.USUAL_BITS) - shift) << Rhythm.USUAL_BITS
-                    | (cells[id] & RHYTHM_MASK);
+            cells[id] = Math.max(0, (cells[id] >>> RHYTHM_BITS) - shift) << RHYTHM_BITS | (cells[id] & RHYTHM_MASK);
         }
         base += shift;
     }
@@ -66,31 +70,50 @@ final class KeyRhythms {
     }
 
     long lastSlide(int id) {
-        long since = cells[id] >>> Rhythm.USUAL_BITS;
+        long since = cells[id] >>> RHYTHM_BITS;
         return since == 0 ? NEVER : base + since;
     }
 
     void setLastSlide(int id, long slide) {
-        cells[id] = (slide <= base ? 0 : slide - base) << Rhythm.USUAL_BITS | (cells[id] & RHYTHM_MASK);
+        cells[id] = (slide <= base ? 0 : slide - base) << RHYTHM_BITS | (cells[id] & RHYTHM_MASK);
     }
 
-    /** As {@link Rhythm#expects}, but false of a slow rhythm. */
+    /** Whether a gap leaves a key's rhythm as it is, as nearly all do. It may miss that of a slow one. */
     boolean expects(int id, long gap) {
-        return Rhythm.expects(cells[id], gap);
+        long cell = cells[id];
+        return proofIn(cell) == Rhythm.FULL_PROOF && Long.compareUnsigned(gap - shortestIn(cell), excessIn(cell)) <= 0;
     }
 
-    long rhythmBits(int id) {
-        long bits = cells[id] & RHYTHM_MASK;
-        return bits == SLOW ? slow.get(id) : bits;
+    long rhythm(int id) {
+        long cell = cells[id];
+        return proofIn(cell) == SLOW
+                ? slow.get(id)
+                : Rhythm.of(shortestIn(cell), shortestIn(cell) + excessIn(cell), proofIn(cell));
     }
 
-    void setRhythmBits(int id, long bits) {
-        if (bits > RHYTHM_MASK) {
-            slow.put(id, bits);
-        } else if ((cells[id] & RHYTHM_MASK) == SLOW) {
+    void setRhythm(int id, long rhythm) {
+        long shortest = Rhythm.shortest(rhythm);
+        long excess = Rhythm.longest(rhythm) - shortest;
+        long bits = Rhythm.proof(rhythm) | shortest << Rhythm.PROOF_BITS | excess << EXCESS_AT;
+        if (((shortest >>> SHORTEST_BITS) | (excess >>> EXCESS_BITS)) != 0) {
+            slow.put(id, rhythm);
+            bits = SLOW;
+        } else if (proofIn(cells[id]) == SLOW) {
             slow.remove(id);
         }
-        cells[id] = (cells[id] & ~RHYTHM_MASK) | (bits > RHYTHM_MASK ? SLOW : bits);
+        cells[id] = (cells[id] & ~RHYTHM_MASK) | bits;
+    }
+
+    private static int proofIn(long cell) {
+        return (int) cell & ((1 << Rhythm.PROOF_BITS) - 1);
+    }
+
+    private static int shortestIn(long cell) {
+        return (int) (cell >>> Rhythm.PROOF_BITS) & ((1 << SHORTEST_BITS) - 1);
+    }
+
+    private static int excessIn(long cell) {
+        return (int) (cell >>> EXCESS_AT) & ((1 << EXCESS_BITS) - 1);
     }
 
     long heapBytes() {
@@ -100,7 +123,7 @@ final class KeyRhythms {
     void write(ByteWriter out) {
         PackedLongs.write(out.putVarint(cells.length), cells, 0, cells.length);
         for (int id = slow.isEmpty() ? cells.length : 0; id < cells.length; id++) {
-            if ((cells[id] & RHYTHM_MASK) == SLOW) {
+            if (proofIn(cells[id]) == SLOW) {
                 out.putVarint(slow.get(id));
             }
         }
@@ -115,7 +138,7 @@ final class KeyRhythms {
             return;
         }
         for (int id = 0; id < cells.length; id++) {
-            if ((cells[id] & RHYTHM_MASK) == SLOW) {
+            if (proofIn(cells[id]) == SLOW) {
                 slow.put(id, in.getVarint());
             }
         }
@@ -129,7 +152,7 @@ final class KeyRhythms {
             long slide = cells[id];
             cells[id] = 0;
             setLastSlide(id, slide);
-            setRhythmBits(id, Rhythm.ofOld(rhythms[id]).bits());
+            setRhythm(id, Rhythm.ofOld(rhythms[id]));
         }
     }
 }

@@ -72,7 +72,9 @@ public final class Replacements {
         BitSet silent = BitSet.valueOf(store.keysPast(judged - 1));
         silent.flip(0, store.keys().idLimit());
         // While a partition lags all its keys are silent, so each slide takes at once those that were last seen in it.
-        for (long slide = Math.max(judged - 1, rhythms.through()); slide >= rhythms.through() && !silent.isEmpty(); slide--) {
+        for (long slide = Math.max(judged - 1, rhythms.through());
+                slide >= rhythms.through() && !silent.isEmpty();
+                slide--) {
             boolean open = slide > rhythms.through();
             BitSet some = (BitSet) silent.clone();
             if (open) {
@@ -81,11 +83,11 @@ public final class Replacements {
             silent.andNot(some);
             for (int id = some.nextSetBit(0); id >= 0 && id < rhythms.idLimit(); id = some.nextSetBit(id + 1)) {
                 long seen = rhythms.lastSlide(id);
-                Rhythm rhythm = rhythms.of(id);
+                long rhythm = rhythms.of(id);
                 long from = open ? slide : seen;
-                long missed = from + rhythm.longest();
+                long missed = from + Rhythm.longest(rhythm);
                 if (seen == KeyRhythms.NEVER
-                        || !rhythm.isProven()
+                        || !Rhythm.isProven(rhythm)
                         || missed < first
                         || missed > judged
                         || (seen <= store.floor() && sightings.hasReadingPast(id, rhythms.through()))) {

@@ -1,12 +1,16 @@
 package io.surety.ingest.hold;
 
 /**
- * A key's present run of like gaps between the seconds in which it reports.
+ * A key's present run of like gaps between the seconds in which it reports. It is a long, since an object would be made for each
+ * key in each second. From the lowest bit: the shortest gap, the longest, and the proof.
  *
- * @param gaps how many there have been in this phase, as far as that matters
- * @param seconds how long those took, likewise
+ * <p>The proof is the phase, how many gaps there have been in it, and how long those took, each as far as that matters.
  */
-record Rhythm(int shortest, int longest, int gaps, int seconds, int phase) {
+final class Rhythm {
+    static final int GAP_BITS = 24;
+    static final int PROOF_BITS = 11;
+    static final int LIKE_SECONDS = 5;
+
     // The phases.
     private static final int NEW = 0;
     private static final int KEPT = 1;
@@ -17,116 +21,107 @@ record Rhythm(int shortest, int longest, int gaps, int seconds, int phase) {
     /** Like gaps also come by luck, so it must now prove itself for a minute. */
     private static final int BROKEN = 3;
 
-    static final Rhythm NONE = new Rhythm(0, 0, 0, 0, NEW);
-
-    static final int LIKE_SECONDS = 5;
     private static final int GAPS = 4;
     private static final int CLOSE_GAPS = 2;
     private static final int PROOF_SECONDS = 60;
     private static final int PROOF_GAPS = 15;
-    private static final int MOST_SECONDS = (1 << 24) - 1;
-    // Its bits, from the lowest: gaps, seconds and phase, then the low bits of the shortest gap and of the longest's
-    // excess over that.
-    private static final int PROOF_BITS = 11;
-    private static final int SHORTEST_BITS = 13;
-    private static final int EXCESS_BITS = 9;
+    private static final int MOST_SECONDS = (1 << GAP_BITS) - 1;
 
-    private static final int SHORTEST_HIGH_BITS = 24 - SHORTEST_BITS;
+    static final long NONE = of(0, 0, proofOf(0, 0, NEW));
 
-    /** The rest of those two come after these, and are 0 unless a gap is over 85 minutes. */
-    static final int USUAL_BITS = PROOF_BITS + SHORTEST_BITS + EXCESS_BITS;
+    /** With this proof, a gap between the shortest and the longest changes nothing. */
+    static final int FULL_PROOF = proofOf(GAPS, PROOF_SECONDS, KEPT);
 
-    private static final long PROVEN = new Rhythm(0, 0, GAPS, PROOF_SECONDS, KEPT).bits();
+    private Rhythm() {}
 
-    static Rhythm of(long bits) {
-        int shortest =
-                field(bits, PROOF_BITS, SHORTEST_BITS) | field(bits, USUAL_BITS, SHORTEST_HIGH_BITS) << SHORTEST_BITS;
-        int excess = field(bits, PROOF_BITS + SHORTEST_BITS, EXCESS_BITS)
-                | (int) (bits >>> (USUAL_BITS + SHORTEST_HIGH_BITS)) << EXCESS_BITS;
-        return new Rhythm(shortest, shortest + excess, field(bits, 0, 3), field(bits, 3, 6), field(bits, 9, 2));
+    static long of(int shortest, int longest, int proof) {
+        return shortest | (long) longest << GAP_BITS | (long) proof << (2 * GAP_BITS);
     }
 
     /** As partition formats 6 and 7 had it. */
-    static Rhythm ofOld(long bits) {
-        return new Rhythm(
-                field(bits, 0, 24), field(bits, 24, 24), field(bits, 48, 3), field(bits, 52, 6), field(bits, 60, 2));
+    static long ofOld(long old) {
+        return of(
+                shortest(old),
+                longest(old),
+                proofOf((int) (old >>> 48) & 7, (int) (old >>> 52) & 63, (int) (old >>> 60) & 3));
     }
 
-    long bits() {
-        return bitsOf(shortest, longest, gaps, seconds, phase);
+    static int proofOf(int gaps, int seconds, int phase) {
+        return gaps | seconds << 3 | phase << 9;
     }
 
-    private static long bitsOf(int shortest, int longest, int gaps, int seconds, int phase) {
-        int excess = longest - shortest;
-        return gaps
-                | seconds << 3
-                | phase << 9
-                | (long) field(shortest, 0, SHORTEST_BITS) << PROOF_BITS
-                | (long) field(excess, 0, EXCESS_BITS) << (PROOF_BITS + SHORTEST_BITS)
-                | (long) (shortest >>> SHORTEST_BITS) << USUAL_BITS
-                | (long) (excess >>> EXCESS_BITS) << (USUAL_BITS + SHORTEST_HIGH_BITS);
+    static int shortest(long rhythm) {
+        return (int) rhythm & MOST_SECONDS;
     }
 
-    private static int field(long bits, int from, int width) {
-        return (int) (bits >>> from) & ((1 << width) - 1);
+    static int longest(long rhythm) {
+        return (int) (rhythm >>> GAP_BITS) & MOST_SECONDS;
     }
 
-    boolean isKept() {
-        return phase == KEPT || (phase == FORGIVEN && gaps > 0);
+    static int proof(long rhythm) {
+        return (int) (rhythm >>> (2 * GAP_BITS));
+    }
+
+    private static int gaps(long rhythm) {
+        return proof(rhythm) & 7;
+    }
+
+    private static int seconds(long rhythm) {
+        return (proof(rhythm) >>> 3) & 63;
+    }
+
+    private static int phase(long rhythm) {
+        return proof(rhythm) >>> 9;
+    }
+
+    static boolean isKept(long rhythm) {
+        return phase(rhythm) == KEPT || (phase(rhythm) == FORGIVEN && gaps(rhythm) > 0);
     }
 
     /** At first, a key that skips cannot be told from one that reports on change. */
-    boolean isSettled() {
-        return isKept() && (!skips() || hasLasted());
+    static boolean isSettled(long rhythm) {
+        return isKept(rhythm) && (!skips(rhythm) || hasLasted(rhythm));
     }
 
     /** Whether it has lasted for too many gaps to be luck. */
-    boolean isProven() {
-        return isKept() && gaps == GAPS && hasLasted();
+    static boolean isProven(long rhythm) {
+        return isKept(rhythm) && gaps(rhythm) == GAPS && hasLasted(rhythm);
     }
 
-    private boolean hasLasted() {
-        return seconds >= Math.min(PROOF_SECONDS, PROOF_GAPS * longest);
+    private static boolean hasLasted(long rhythm) {
+        return seconds(rhythm) >= Math.min(PROOF_SECONDS, PROOF_GAPS * longest(rhythm));
     }
 
     /** Whether it is proven, and has never left out more than two readings in a row. */
-    boolean isPastLuck() {
-        return isProven() && longest <= 3 * shortest;
+    static boolean isPastLuck(long rhythm) {
+        return isProven(rhythm) && longest(rhythm) <= 3 * shortest(rhythm);
     }
 
     /** Whether it leaves readings out when nothing is wrong. */
-    boolean skips() {
-        return longest >= 2 * shortest;
+    static boolean skips(long rhythm) {
+        return longest(rhythm) >= 2 * shortest(rhythm);
     }
 
     /** The longest gap that is no sign of a fault once it has ended. Records are broken all the time, but by little. */
-    int tolerated() {
-        return Math.max(LIKE_SECONDS, longest + longest / 2);
+    static int tolerated(long rhythm) {
+        return Math.max(LIKE_SECONDS, longest(rhythm) + longest(rhythm) / 2);
     }
 
-    /** Whether a gap leaves a rhythm as it is, as nearly all do. It goes by its {@link #USUAL_BITS}, which must be all that it has. */
-    static boolean expects(long bits, long gap) {
-        long past = gap - field(bits, PROOF_BITS, SHORTEST_BITS);
-        return field(bits, 0, PROOF_BITS) == PROVEN
-                && past >= 0
-                && past <= field(bits, PROOF_BITS + SHORTEST_BITS, EXCESS_BITS);
-    }
-
-    /** It gives {@link #bits}, since a choice of objects would have each made on the heap. */
-    long after(long gapSeconds) {
+    static long after(long rhythm, long gapSeconds) {
         int gap = (int) Math.min(gapSeconds, MOST_SECONDS);
-        int least = shortest == 0 ? gap : Math.min(shortest, gap);
-        int most = Math.max(longest, gap);
+        int least = shortest(rhythm) == 0 ? gap : Math.min(shortest(rhythm), gap);
+        int most = Math.max(longest(rhythm), gap);
+        int phase = phase(rhythm);
         if (most - least > Math.max(LIKE_SECONDS, least / 10)) {
             return phase == KEPT
-                    ? bitsOf(shortest, longest, 0, 0, FORGIVEN)
-                    : bitsOf(gap, gap, 1, Math.min(gap, PROOF_SECONDS), BROKEN);
+                    ? of(shortest(rhythm), longest(rhythm), proofOf(0, 0, FORGIVEN))
+                    : of(gap, gap, proofOf(1, Math.min(gap, PROOF_SECONDS), BROKEN));
         }
-        int count = Math.min(gaps + 1, GAPS);
-        int span = Math.min(seconds + gap, PROOF_SECONDS);
+        int count = Math.min(gaps(rhythm) + 1, GAPS);
+        int span = Math.min(seconds(rhythm) + gap, PROOF_SECONDS);
         boolean proven = phase == NEW
                 ? count >= (most - least <= least / 10 ? CLOSE_GAPS : GAPS)
                 : count == GAPS && span == PROOF_SECONDS;
-        return bitsOf(least, most, count, span, proven ? KEPT : phase);
+        return of(least, most, proofOf(count, span, proven ? KEPT : phase));
     }
 }

@@ -113,14 +113,14 @@ public final class Rhythms {
         for (int id = 0; id < idLimit(); id += step) {
             long last = lastSlide(id);
             if (last > knownAfter) {
-                Rhythm rhythm = of(id);
+                long rhythm = of(id);
                 keys += step;
-                present += slide - last <= rhythm.longest() ? step : 0;
-                repeating += step * Integer.signum(rhythm.shortest());
-                if (rhythm.isKept() && slide - last > rhythm.tolerated() && slide - last < LATELY_SECONDS) {
+                present += slide - last <= Rhythm.longest(rhythm) ? step : 0;
+                repeating += step * Integer.signum(Rhythm.shortest(rhythm));
+                if (Rhythm.isKept(rhythm) && slide - last > Rhythm.tolerated(rhythm) && slide - last < LATELY_SECONDS) {
                     left += step;
-                    provenLeft += rhythm.isPastLuck() ? step : 0;
-                } else if (rhythm.isSettled()) {
+                    provenLeft += Rhythm.isPastLuck(rhythm) ? step : 0;
+                } else if (Rhythm.isSettled(rhythm)) {
                     kept += step;
                 }
             }
@@ -142,11 +142,11 @@ public final class Rhythms {
     }
 
     boolean isKept(int id, long knownAfter) {
-        return id < idLimit() && lastSlide(id) > knownAfter && of(id).isKept();
+        return id < idLimit() && lastSlide(id) > knownAfter && Rhythm.isKept(of(id));
     }
 
-    Rhythm of(int id) {
-        return Rhythm.of(byId.rhythmBits(id));
+    long of(int id) {
+        return byId.rhythm(id);
     }
 
     long heapBytes() {
@@ -210,7 +210,7 @@ public final class Rhythms {
             long last = byId.lastSlide(id);
             if (last <= floor) {
                 // The id may have been another key's.
-                byId.setRhythmBits(id, Rhythm.NONE.bits());
+                byId.setRhythm(id, Rhythm.NONE);
                 known--;
                 newcomers++;
             } else if (!byId.expects(id, slide - last)) {
@@ -224,11 +224,11 @@ public final class Rhythms {
     }
 
     private void learnGap(int id, long last, long slide) {
-        Rhythm rhythm = of(id);
-        if (slide - last > rhythm.tolerated() && rhythm.longest() > 0) {
-            cameBack.addTo(last + rhythm.longest(), 1);
+        long rhythm = of(id);
+        if (slide - last > Rhythm.tolerated(rhythm) && Rhythm.longest(rhythm) > 0) {
+            cameBack.addTo(last + Rhythm.longest(rhythm), 1);
         }
-        byId.setRhythmBits(id, rhythm.after(slide - last));
+        byId.setRhythm(id, Rhythm.after(rhythm, slide - last));
     }
 
     private void resize(int ids) {

@@ -148,8 +148,7 @@ public final class SilentHomes {
     }
 
     private boolean isBetweenReadings(int id, long slide) {
-        return rhythms.isKept(id, store.floor())
-                && keys.hasReadingPast(id, slide - rhythms.of(id).longest());
+        return rhythms.isKept(id, store.floor()) && keys.hasReadingPast(id, slide - Rhythm.longest(rhythms.of(id)));
     }
 
     /** The keys that have fewer readings in a slide than in the last to close. */

@@ -126,9 +126,11 @@ final class Warden {
         wakeAtMs = Long.MAX_VALUE;
         if (last < slide) {
             if (!pace.mayWait(slide, true, nowMs)) {
-                Debts debts = rolls.debtsWithoutReplacements(slide, slide, machine.holds().habits().rhythms(), nowMs);
+                Debts debts = rolls.debtsWithoutReplacements(
+                        slide, slide, machine.holds().habits().rhythms(), nowMs);
                 Roll own = rolls.of(debts);
-                pace.held(slide, false, wakeAtMs, debts.keysExamined(), own.keys().reported(), nowMs);
+                pace.held(
+                        slide, false, wakeAtMs, debts.keysExamined(), own.keys().reported(), nowMs);
                 announceHold(debts, own, 0, Hold.Outlook.LACKING, outage, nowMs);
             }
         } else if (LongStream.rangeClosed(slide, last).anyMatch(context::isAwaitedAfterStop)) {
@@ -207,7 +209,13 @@ final class Warden {
                 awaitBacklog(nowMs);
             }
             Roll own = outcome.own();
-            pace.held(slide, outcome.isShort() && outcome.sure(), wakeAtMs, debts.keysExamined(), own.keys().reported(), nowMs);
+            pace.held(
+                    slide,
+                    outcome.isShort() && outcome.sure(),
+                    wakeAtMs,
+                    debts.keysExamined(),
+                    own.keys().reported(),
+                    nowMs);
             announceHold(
                     debts,
                     own,

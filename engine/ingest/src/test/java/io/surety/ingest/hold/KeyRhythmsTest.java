@@ -10,13 +10,19 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class KeyRhythmsTest {
+    private record Parts(int shortest, int longest, int gaps, int seconds, int phase) {
+        long rhythm() {
+            return Rhythm.of(shortest, longest, Rhythm.proofOf(gaps, seconds, phase));
+        }
+    }
+
     private static final long NOW = 1_800_000_000;
-    private static final List<Rhythm> RHYTHMS = List.of(
-            Rhythm.NONE,
-            new Rhythm(1, 3, 4, 60, 1),
-            new Rhythm(3_600, 3_960, 2, 60, 2),
-            new Rhythm(6_000, 6_600, 4, 60, 1),
-            new Rhythm(15_300_000, (1 << 24) - 1, 1, 60, 3));
+    private static final List<Parts> RHYTHMS = List.of(
+            new Parts(0, 0, 0, 0, 0),
+            new Parts(1, 3, 4, 60, 1),
+            new Parts(3_600, 3_960, 2, 60, 2),
+            new Parts(6_000, 6_600, 4, 60, 1),
+            new Parts(15_300_000, (1 << 24) - 1, 1, 60, 3));
 
     @Test
     void rhythmsOfAnyLengthComeFromAnOldSnapshotAndOutlastANewOne() {
@@ -38,7 +44,7 @@ class KeyRhythmsTest {
 
         for (int id = 0; id < lastSlides.length; id++) {
             assertThat(keys.lastSlide(id)).isEqualTo(lastSlides[id]);
-            assertThat(Rhythm.of(keys.rhythmBits(id))).isEqualTo(RHYTHMS.get(id));
+            assertThat(keys.rhythm(id)).isEqualTo(RHYTHMS.get(id).rhythm());
         }
     }
 
@@ -46,7 +52,7 @@ class KeyRhythmsTest {
     void aKeyIsRememberedIntoTheNextEraAndNoFurther() {
         KeyRhythms keys = new KeyRhythms(NOW);
         keys.resize(1);
-        keys.setRhythmBits(0, RHYTHMS.get(1).bits());
+        keys.setRhythm(0, RHYTHMS.get(1).rhythm());
         keys.setLastSlide(0, NOW);
 
         assertThat(keys.isPastEra((1L << 31) - 1)).isFalse();

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RhythmsTest {
-    private record Known(long lastSlide, Rhythm rhythm) {}
+    private record Known(long lastSlide, long rhythm) {}
 
     /** The fleet skips, falls silent, shrinks and grows, and its ids pass to other keys. */
     @ParameterizedTest
@@ -39,8 +39,7 @@ class RhythmsTest {
                 Known last = expected.get(id);
                 boolean known = last != null && last.lastSlide > store.floor();
                 expected.put(
-                        id,
-                        new Known(slide, known ? Rhythm.of(last.rhythm.after(slide - last.lastSlide)) : Rhythm.NONE));
+                        id, new Known(slide, known ? Rhythm.after(last.rhythm, slide - last.lastSlide) : Rhythm.NONE));
                 repeats += known ? 1 : 0;
             }
             for (int id = 0; id < store.keys().idLimit(); id++) {
