@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares replicas where the seeded scenarios do not reach: thousands of keys, in open seconds that spill. */
 class RandomBacklogsTest {
-    private static final int PLUGS = 6_000;
+    private static final int PLUGS = 24_000;
     private static final int PLUGS_AHEAD = 300;
     private static final int SECONDS = 40;
 
@@ -51,7 +51,7 @@ class RandomBacklogsTest {
         assertThat(homes.status("all").newest()).isGreaterThan(START + 6 * SECONDS);
     }
 
-    /** A second begins sparse. Its last batch has a plug that has sent a later second, among enough others to fill a tile. */
+    /** A second begins sparse. Its last batch has a plug that has sent a later second, among enough others to make some seconds dense. */
     private static LongStream somePlugs(RandomGenerator random, int pass) {
         long first = pass == 1 ? PLUGS_AHEAD : random.nextLong(1_024, PLUGS - 600);
         LongStream run = LongStream.rangeClosed(first, first + random.nextLong(pass == 0 ? 150 : 600));

@@ -120,7 +120,7 @@ public final class Partition {
         return ingest(batch, stamp, false);
     }
 
-    /** @param teaches whether the receipt should have a {@link Receipt.Lesson} */
+    /** If it teaches, the receipt has a {@link Receipt.Lesson}. */
     public CompletableFuture<Receipt> ingest(byte[] batch, Stamp stamp, boolean teaches) {
         if (upgradeCheck.isDue()) {
             return withClock((reply, _) -> upgradeCheck.await(
