@@ -236,7 +236,7 @@ class SmallReturnTest {
 
     /** A real node's other objects take nine regions of 4 MiB, and growing arrays of this size take twice their charge. */
     private static void assertLeavesRoomForRegions(TightCluster tight) {
-        returnAfter(tight, 900_000, 96 << 20);
+        returnAfter(tight, 1_100_000, 96 << 20);
         assertThat(2 * tight.homes.cluster.gateway(2).heap().usedBytes(HeapBudget.Use.READINGS))
                 .isLessThan((96 - 9 * 4) << 20);
     }
