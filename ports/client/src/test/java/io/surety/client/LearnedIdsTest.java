@@ -82,7 +82,7 @@ class LearnedIdsTest {
     @Test
     void itsMemoryPassesFromSilentKeysToNewOnes() {
         for (int fleet = 0; fleet < 5; fleet++) {
-            var _ = send(keyed(100 * fleet, 30_000 * fleet, 30_000 * (fleet + 1)));
+            var _ = send(keyed(100L * fleet, 30_000 * fleet, 30_000 * (fleet + 1)));
         }
         assertThat(send(keyed(401, 120_000, 150_000)).numbered()).isEqualTo(30_000);
         assertThat(ids.heapBytes()).isLessThanOrEqualTo(MOST_BYTES);

@@ -8,7 +8,6 @@ import io.surety.postgres.wire.SqlState;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,7 +29,7 @@ final class Shown {
     private final Set<JsonNode> sortedZeros = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** A column may be read many times over, at each of many steps. */
-    private final Map<JsonNode, Integer> visited = new IdentityHashMap<>();
+    private final IdentityHashMap<JsonNode, Integer> visited = new IdentityHashMap<>();
 
     /** Throws if the digits of an inexact numeric would be shown. */
     Shown(Operator plan, Doubles doubles, Syntax syntax) {
