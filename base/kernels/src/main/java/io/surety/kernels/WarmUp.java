@@ -33,12 +33,22 @@ public final class WarmUp {
     private WarmUp() {}
 
     public static void inBackground() {
+        inBackground(() -> {});
+    }
+
+    /** It takes some CPU-seconds, in rounds. Before each it calls {@code awaitTurn}, which may wait for a better time. */
+    public static void inBackground(Runnable awaitTurn) {
         if (!Boolean.getBoolean(PLAIN)) {
-            Thread.ofPlatform().daemon().name("kernels").start(WarmUp::run);
+            Thread.ofPlatform().daemon().name("kernels").start(() -> run(awaitTurn));
         }
     }
 
     static void run() {
+        run(() -> {});
+    }
+
+    private static void run(Runnable awaitTurn) {
+        awaitTurn.run();
         Kernels vectors = load();
         if (!(vectors instanceof VectorKernels)) {
             return;
@@ -48,6 +58,7 @@ public final class WarmUp {
             cold.removeIf(drill -> !allocates(drill, vectors));
             // The compiler may have a long queue, and calling more often does not shorten it.
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(round));
+            awaitTurn.run();
         }
         if (cold.isEmpty()) {
             Kernels.use(vectors);

@@ -2,7 +2,9 @@ package io.surety.cli;
 
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
+import io.surety.api.WrongStartException;
 import io.surety.cli.local.NodePorts;
+import io.surety.cli.train.SelfTraining;
 import io.surety.cluster.Node;
 import io.surety.kernels.WarmUp;
 import io.surety.platform.host.HostPlatform;
@@ -31,6 +33,8 @@ import picocli.CommandLine.Option;
 final class NodeCommand implements Callable<Integer> {
     /** A hung disk or a silent peer must not keep a node from stopping. */
     private static final long LEAVE_PATIENCE_MS = 1_000;
+
+    private static final long FORCES_PATIENCE_MS = 200;
 
     @Option(names = "--id", required = true, paramLabel = "ID", description = "This node's name, for good.")
     String id = "";
@@ -93,29 +97,28 @@ final class NodeCommand implements Callable<Integer> {
         NodeSecrets secrets = secretsDirectory == null ? null : NodeSecrets.read(secretsDirectory);
         NodePorts ports = new NodePorts(port);
         MarkingPacer.start();
-        WarmUp.inBackground();
 
         NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost, secrets != null)
                 .inZone(zone);
         NodeLog log = new NodeLog();
-        CompletableFuture<Node> started = new CompletableFuture<>();
+        CompletableFuture<Runnable> stop = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            if (started.isDone()) {
-                leave(started.join());
-            }
+            stop.getNow(() -> {}).run();
             log.finish();
         }));
         HostPlatform platform = new HostPlatform(
                 directory,
                 new InetSocketAddress(listenAddress, ports.peer()),
                 secrets == null ? null : secrets.peers(),
-                HostPlatform.haltAfter(log::finish));
-        started.complete(start(platform, new NodeSettings(address, seeds, Server.replanner())));
+                cause -> halt(cause, log));
+        Node node = start(platform, new NodeSettings(address, seeds, Server.replanner()));
+        stop.complete(() -> leave(node, platform));
         Access access = secrets == null ? Access.OPEN : secrets.clients();
-        Server server = Server.start(
-                started.join(), access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());
-        PostgresPort.open(server, started.join(), access, ports.postgres());
-        new Senders(started.join(), receivers()).start();
+        Server server = Server.start(node, access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());
+        PostgresPort.open(server, node, access, ports.postgres());
+        new Senders(node, receivers()).start();
+        WarmUp.inBackground(new SpareTime(node, platform.cpu())::await);
+        SelfTraining.inBackground(platform.cpu());
 
         LoggerFactory.getLogger(NodeCommand.class)
                 .info("Node {} is at {}, with data in {}", id, address.url(), directory);
@@ -157,10 +160,22 @@ final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private static void leave(Node node) {
+    private static void halt(Throwable cause, NodeLog log) {
+        if (cause instanceof WrongStartException) {
+            LoggerFactory.getLogger(NodeCommand.class).error("Exiting, because {}", cause.getMessage());
+            log.finish();
+            Runtime.getRuntime().halt(HostPlatform.HALT_STATUS);
+        }
+        HostPlatform.haltAfter(log::finish).accept(cause);
+    }
+
+    private static void leave(Node node, HostPlatform platform) {
         var _ = node.leave()
                 .completeOnTimeout(false, LEAVE_PATIENCE_MS, TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> false)
+                .join();
+        platform.endForces(FORCES_PATIENCE_MS)
+                .completeOnTimeout(null, 2 * FORCES_PATIENCE_MS, TimeUnit.MILLISECONDS)
                 .join();
     }
 
