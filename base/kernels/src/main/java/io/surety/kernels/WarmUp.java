@@ -33,12 +33,22 @@ public final class WarmUp {
     private WarmUp() {}
 
     public static void inBackground() {
+        inBackground(() -> {});
+    }
+
+    /** It takes some CPU-seconds, in rounds. Before each it calls {@code awaitTurn}, which may wait for a better time. */
+    public static void inBackground(Runnable awaitTurn) {
         if (!Boolean.getBoolean(PLAIN)) {
-            Thread.ofPlatform().daemon().name("kernels").start(WarmUp::run);
+            Thread.ofPlatform().daemon().name("kernels").start(() -> run(awaitTurn));
         }
     }
 
     static void run() {
+        run(() -> {});
+    }
+
+    private static void run(Runnable awaitTurn) {
+        awaitTurn.run();
         Kernels vectors = load();
         if (!(vectors instanceof VectorKernels)) {
             return;
@@ -46,8 +56,9 @@ public final class WarmUp {
         List<Drill> cold = new ArrayList<>(new Drills(0, VALUES).all());
         for (int round = 0; round < MOST_ROUNDS && !cold.isEmpty(); round++) {
             cold.removeIf(drill -> !allocates(drill, vectors));
-            // The compiler may have a long queue, and calling more often does not shorten it.
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(round));
+            // The compiler needs a few thousand calls. More would not shorten its queue, and a boxing call is dear.
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Long.getLong("x.round", 200)));
+            awaitTurn.run();
         }
         if (cold.isEmpty()) {
             Kernels.use(vectors);

@@ -41,6 +41,17 @@ class LauncherTest {
     }
 
     @Test
+    void aCacheInTheUsersOwnFolderIsUsedUnlessTheInstallationHasOne() throws IOException {
+        Path installed = Path.of(launchNode().getFirst());
+        write("cache/" + installed.getFileName(), "");
+        assertThat(launchNode())
+                .contains("-XX:AOTCache=" + root.resolve("cache").resolve(installed.getFileName()));
+
+        Files.writeString(installed, "");
+        assertThat(launchNode()).contains("-XX:AOTCache=" + installed);
+    }
+
+    @Test
     void withNoLocaleTheJvmIsGivenOneThatHasEveryCharacter() throws IOException {
         write("jdk/bin/java", "#!/bin/sh\nlocale charmap\n");
         ProcessBuilder launcher =
@@ -54,6 +65,7 @@ class LauncherTest {
         ProcessBuilder launcher =
                 new ProcessBuilder("bash", root.resolve("surety").toString(), "node");
         launcher.environment().put("JAVA_HOME", root.resolve("jdk").toString());
+        launcher.environment().put("CACHE_DIRECTORY", root.resolve("cache").toString());
         return new String(launcher.start().getInputStream().readAllBytes(), UTF_8)
                 .lines()
                 .toList();

@@ -2,6 +2,7 @@ package io.surety.mesh;
 
 import io.surety.api.NodeAddress;
 import io.surety.api.Redundancy;
+import io.surety.api.WrongStartException;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
@@ -97,7 +98,7 @@ public final class Formation {
             ByteReader in = new ByteReader(stored.content());
             String owner = in.getString();
             if (!owner.equals(messenger.self().id())) {
-                throw new IllegalStateException("this data directory belongs to node " + owner + ", not "
+                throw new WrongStartException("this data directory belongs to node " + owner + ", not "
                         + messenger.self().id());
             }
             Identity read = CODEC.decode(in.getRaw(in.remaining()));

@@ -1,6 +1,7 @@
 package io.surety.mesh;
 
 import io.surety.api.NodeAddress;
+import io.surety.api.WrongStartException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,14 +44,14 @@ final class UpgradeGate {
         }
     }
 
-    /** @throws IllegalStateException if the cluster is running on another release */
+    /** @throws WrongStartException if the cluster is running on another release */
     void noteAnotherRelease(long clusterId, String node) {
         if (clusterId == stored.clusterId() && stored.controllers().contains(node)) {
             onAnother.add(node);
             onThisRelease.remove(node);
         }
         if (2 * onAnother.size() > stored.controllers().size()) {
-            throw new IllegalStateException("its cluster runs another release, on " + String.join(", ", onAnother)
+            throw new WrongStartException("its cluster runs another release, on " + String.join(", ", onAnother)
                     + ", so this node cannot join. Its directory is unchanged: start it on that release again,"
                     + " or stop every node and then start them all on this one");
         }

@@ -2,7 +2,9 @@ package io.surety.cli;
 
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
+import io.surety.api.WrongStartException;
 import io.surety.cli.local.NodePorts;
+import io.surety.cli.train.SelfTraining;
 import io.surety.cluster.Node;
 import io.surety.kernels.WarmUp;
 import io.surety.platform.host.HostPlatform;
@@ -93,7 +95,6 @@ final class NodeCommand implements Callable<Integer> {
         NodeSecrets secrets = secretsDirectory == null ? null : NodeSecrets.read(secretsDirectory);
         NodePorts ports = new NodePorts(port);
         MarkingPacer.start();
-        WarmUp.inBackground();
 
         NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost, secrets != null)
                 .inZone(zone);
@@ -109,13 +110,18 @@ final class NodeCommand implements Callable<Integer> {
                 directory,
                 new InetSocketAddress(listenAddress, ports.peer()),
                 secrets == null ? null : secrets.peers(),
-                HostPlatform.haltAfter(log::finish));
+                cause -> halt(cause, log));
+        if (Long.getLong("x.nice", 0) > 0) {
+            platform.cpu().favourLoopsFor(Long.getLong("x.nice"));
+        }
         started.complete(start(platform, new NodeSettings(address, seeds, Server.replanner())));
         Access access = secrets == null ? Access.OPEN : secrets.clients();
         Server server = Server.start(
                 started.join(), access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());
         PostgresPort.open(server, started.join(), access, ports.postgres());
         new Senders(started.join(), receivers()).start();
+        WarmUp.inBackground(new SpareTime(started.join(), platform.cpu())::await);
+        SelfTraining.inBackground(platform.cpu());
 
         LoggerFactory.getLogger(NodeCommand.class)
                 .info("Node {} is at {}, with data in {}", id, address.url(), directory);
@@ -155,6 +161,15 @@ final class NodeCommand implements Callable<Integer> {
                 throw new IllegalArgumentException("a seed is a peer address such as 10.0.0.1:7402, not " + seed);
             }
         }
+    }
+
+    private static void halt(Throwable cause, NodeLog log) {
+        if (cause instanceof WrongStartException) {
+            LoggerFactory.getLogger(NodeCommand.class).error("Exiting, because {}", cause.getMessage());
+            log.finish();
+            Runtime.getRuntime().halt(HostPlatform.HALT_STATUS);
+        }
+        HostPlatform.haltAfter(log::finish).accept(cause);
     }
 
     private static void leave(Node node) {

@@ -1,95 +1,77 @@
 package io.surety.cli;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.surety.api.Redundancy;
-import io.surety.bench.Examples;
-import io.surety.bench.Site;
-import io.surety.bench.Voltline;
-import io.surety.bench.cluster.Directories;
-import io.surety.cli.local.Layout;
 import io.surety.cli.local.NodeJvm;
 import io.surety.cli.local.NodePorts;
-import io.surety.cli.local.ProcessCluster;
-import io.surety.client.ClusterApi;
-import io.surety.client.Credentials;
-import io.surety.client.Results;
-import io.surety.kernels.WarmUp;
+import io.surety.cli.train.SelfTraining;
+import io.surety.cli.train.Training;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "train", description = "Record a node at work, so that nodes start sooner and are warm sooner.")
 final class TrainCommand implements Callable<Integer> {
-    /** The window is short, so that the run also expires slides. */
-    private static final Voltline JOB = new Voltline(100_000, 8, 2, 10, false);
-
-    private static final int GRID_HOUR_SECONDS = 240;
+    private static final Path KILLED_FIRST = Path.of("/proc/self/oom_score_adj");
+    private static final int LAST_FIRST_PORT = 65_000;
 
     @Option(names = "--port", paramLabel = "P", description = "Ports run from P to P+30. Default: ${DEFAULT-VALUE}.")
     int port = NodePorts.DEFAULT + 500;
 
     @Option(names = "--seconds", paramLabel = "N", description = "Of traffic. Default: ${DEFAULT-VALUE}.")
-    int seconds = 30;
+    int seconds = 20;
+
+    @Option(names = SelfTraining.FOR_A_NODE, hidden = true)
+    boolean forANode;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Path cache = NodeJvm.aotCache().orElseThrow(() -> new IllegalStateException("train needs the launcher"));
+        Path lockFile = cache.resolveSibling("train.lock");
+        var _ = lockFile.toFile().getParentFile().mkdirs();
         if (!Files.isWritable(cache.resolveSibling("."))) {
             throw new IOException("cannot write " + cache);
         }
-        // A JVM cannot record while it uses a cache. Running nodes keep the one that they have open.
-        Files.deleteIfExists(cache);
-        Path draft = cache.resolveSibling("draft.aot");
-        Path directory = Files.createTempDirectory("surety-train-");
-        Layout layout = new Layout(Layout.DEFAULT.nodes(), port);
-        ProcessCluster cluster = new ProcessCluster(directory, layout, false, System.err::println);
-        try (cluster) {
-            Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-            // A cache cannot hold classes of a module that was loaded late. A node starts on the plain loops anyway.
-            cluster.start(Redundancy.ONE, List.of("-XX:AOTCacheOutput=" + draft, "-D" + WarmUp.PLAIN + "=true"));
-            work(cluster.urls());
-            cluster.stopFirstNode();
+        try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new IOException("another process is already making " + cache);
+            }
+            if (forANode) {
+                giveWayToTheNode();
+            }
+            Training.run(cache, forANode ? unusedPort() : port, seconds, !forANode);
         }
-        if (!Files.exists(draft)) {
-            throw new IOException("the JVM wrote no cache. The nodes' logs are in " + directory);
-        }
-        Files.move(draft, cache, ATOMIC_MOVE);
-        Directories.delete(directory);
         System.out.println("Wrote " + cache);
         return 0;
     }
 
-    /** The first node, which records, also takes the manifest and the subscribers. */
-    private void work(List<String> urls) throws IOException, InterruptedException {
-        List<String> first = urls.subList(0, 1);
-        ClusterApi api = new ClusterApi(first, Credentials.NONE).withPatience(Site.PATIENCE);
-        api.apply(JOB.manifest("wall"), false);
-        api.apply(Examples.scaled(Examples.text("grid.yaml"), GRID_HOUR_SECONDS), false);
-        for (var task : JOB.tasks()) {
-            Thread.ofPlatform().daemon().start(() -> follow(first, task.name()));
+    /** It ends with the node, which holds its input open, and before it if memory runs out. */
+    private static void giveWayToTheNode() throws IOException {
+        if (Files.isWritable(KILLED_FIRST)) {
+            Files.writeString(KILLED_FIRST, "1000");
         }
-        String url = "--url=" + urls.getFirst();
-        if (Main.commandLine().execute("generate", "--grid", "--plugs=" + JOB.plugs(), "--seconds=" + seconds, url)
-                != 0) {
-            throw new IOException("the training run failed");
-        }
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                var _ = System.in.transferTo(OutputStream.nullOutputStream());
+            } catch (IOException _) {
+                // That is an end too.
+            }
+            System.exit(1);
+        });
     }
 
-    private void follow(List<String> urls, String task) {
-        try (Results results = Results.of(urls, Credentials.NONE, task)
-                .rows(Results.RowMode.CHANGES)
-                .limit(seconds)
-                .open()) {
-            while (results.next().isPresent()) {
-                // Only the node's work matters.
-            }
-        } catch (InterruptedException e) {
-            System.err.println("surety: stopped following " + task + ": " + e);
+    /** One that the system picks, so that no service expects to have it or those after it. */
+    private static int unusedPort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return Math.min(socket.getLocalPort(), LAST_FIRST_PORT);
         }
     }
 }

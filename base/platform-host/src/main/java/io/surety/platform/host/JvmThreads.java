@@ -26,7 +26,9 @@ import org.slf4j.LoggerFactory;
 final class JvmThreads {
     private static final Logger LOG = LoggerFactory.getLogger(JvmThreads.class);
     private static final Path THREADS = Path.of("/proc/self/task");
-    private static final List<String> NAMES = List.of("C1 Compiler", "C2 Compiler", "G1 Conc");
+    private static final List<String> NAMES = Boolean.getBoolean("x.c2")
+            ? List.of("C2 Compiler", "G1 Conc")
+            : List.of("C1 Compiler", "C2 Compiler", "G1 Conc");
     private static final int THIS_THREAD = 0;
 
     /** It leaves them a tenth of a contested core. A collection may have to wait until one of them has run. */

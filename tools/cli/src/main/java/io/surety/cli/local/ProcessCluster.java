@@ -129,6 +129,10 @@ public final class ProcessCluster implements AutoCloseable {
         }
     }
 
+    public ClusterApi api() {
+        return api;
+    }
+
     public synchronized List<String> urls() {
         return nodes.stream().map(node -> node.address().url()).toList();
     }
