@@ -59,13 +59,14 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        boolean isNode = arguments.length > 0 && arguments[0].equals("node");
         Output out = Output.of(FileDescriptor.out);
         System.setOut(new PrintStream(out, true, System.out.charset()));
         // A node's log is written by a thread that is interrupted at the end, which would close the channel.
-        if (arguments.length == 0 || !arguments[0].equals("node")) {
+        if (!isNode) {
             System.setErr(new PrintStream(Output.of(FileDescriptor.err), true, System.err.charset()));
         }
-        int status = commandLine().execute(arguments);
+        int status = (isNode ? configured(nodeOnly()) : commandLine()).execute(arguments);
         String loss = out.loss();
         if (loss != null) {
             System.err.println("surety: cannot write to standard output, so it is incomplete: " + loss);
@@ -75,7 +76,25 @@ public final class Main {
     }
 
     static CommandLine commandLine() {
-        CommandLine line = new CommandLine(new Main());
+        return configured(new CommandLine(new Main()));
+    }
+
+    /** Looking over the other commands would take a tenth of a node's start. */
+    private static CommandLine nodeOnly() {
+        return new CommandLine(new NodeOnly());
+    }
+
+    @Command(name = "surety", sortOptions = false, scope = ScopeType.INHERIT, subcommands = NodeCommand.class)
+    private static final class NodeOnly {
+        @Option(
+                names = {"-h", "--help"},
+                usageHelp = true,
+                scope = ScopeType.INHERIT,
+                description = "Show this help.")
+        boolean help;
+    }
+
+    private static CommandLine configured(CommandLine line) {
         line.getCommandSpec().version("surety " + Main.class.getPackage().getImplementationVersion());
         return line.registerConverter(Path.class, LocalPaths::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)

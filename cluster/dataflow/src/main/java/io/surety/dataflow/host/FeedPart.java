@@ -196,6 +196,11 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         return position() == startedAt;
     }
 
+    @Override
+    public boolean isAskedFirst() {
+        return duty.first();
+    }
+
     /** The work that no reader waits for gives way, even if it has slipped past one close, but not so far as to fall further behind. */
     @Override
     public boolean standsBy() {

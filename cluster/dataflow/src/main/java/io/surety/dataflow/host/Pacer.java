@@ -20,6 +20,8 @@ final class Pacer {
 
         boolean caughtUp();
 
+        boolean isAskedFirst();
+
         /** Whether readers wait at another replica. */
         boolean standsBy();
 
@@ -58,7 +60,7 @@ final class Pacer {
             return;
         }
         Urgency urgency = spare || !producer.caughtUp()
-                ? Urgency.LOADING
+                ? (!spare && producer.isAskedFirst() && !Boolean.getBoolean("x.nofirst") ? Urgency.LOADING_FIRST : Urgency.LOADING)
                 : producer.standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
         loop.executeSlice(ownerId, spare ? new Work.Spare() : new Work.Task(ownerId), urgency, slice);
     }

@@ -86,7 +86,7 @@ final class TaskSteps {
         Waiting next = nextQueue().removeFirst();
         promptByAge.remove(next.number);
         sinceLoading = switch (next.urgency) {
-            case LOADING -> 0;
+            case LOADING_FIRST, LOADING -> 0;
             case PROMPT -> Math.min(LOADING_DUE, sinceLoading + 1);
             case AWAITED, STANDBY, AHEAD -> Math.min(LOADING_DUE, sinceLoading + SLICE_WEIGHT);
         };
@@ -122,7 +122,7 @@ final class TaskSteps {
     }
 
     private void add(Waiting waiting) {
-        (waiting.urgency == Urgency.LOADING ? loading : live).add(waiting);
+        (waiting.urgency.compareTo(Urgency.LOADING_FIRST) >= 0 ? loading : live).add(waiting);
         if (waiting.urgency == Urgency.PROMPT) {
             promptByAge.put(waiting.number, waiting);
         }

@@ -10,6 +10,8 @@ public enum Urgency {
     STANDBY,
     /** It has made every slide that has closed, and gets ready for the next. */
     AHEAD,
+    /** It works through history, and readers will ask this replica first. */
+    LOADING_FIRST,
     /** It works through history that no result is waiting for. */
     LOADING
 }
