@@ -21,6 +21,9 @@ public final class Benchmark {
     /** A trace under a manual clock ends this long before the present, so that the wall never holds it back. */
     private static final int PAST_SECONDS = 600;
 
+    /** For a new cluster to take the manifest before the load arrives. */
+    private static final int APPLY_SECONDS = 5;
+
     private final Settings settings;
     private final ClusterApi api;
     private final Site site;
@@ -93,7 +96,7 @@ public final class Benchmark {
         boolean live = settings.scenario().live();
         long fillSeconds = settings.fillSeconds();
         long backSeconds = fillSeconds + (live ? latenessSeconds : settings.seconds() + PAST_SECONDS);
-        long start = Session.nowSecond() - (timesArrival() ? 0 : backSeconds);
+        long start = Session.nowSecond() + (timesArrival() ? APPLY_SECONDS : -backSeconds);
         try (Session session = new Session(api, settings, start, progress)) {
             long lastEnd = live ? timeLive(session) : timeFlatOut(session, start + fillSeconds);
             site.localCluster().ifPresent(cluster -> report.put("disk_mb", cluster.diskBytes() / 1e6, 0));
@@ -135,6 +138,7 @@ public final class Benchmark {
 
     /** Returns the last window_end that was timed. */
     private long timeLive(Session session) throws IOException, InterruptedException {
+        WallClock.sleepUntil(session.startSecond());
         session.feed(Long.MAX_VALUE);
         session.goLive();
         session.subscribeAsSet();

@@ -34,6 +34,8 @@ final class NodeCommand implements Callable<Integer> {
     /** A hung disk or a silent peer must not keep a node from stopping. */
     private static final long LEAVE_PATIENCE_MS = 1_000;
 
+    private static final long FORCES_PATIENCE_MS = 200;
+
     @Option(names = "--id", required = true, paramLabel = "ID", description = "This node's name, for good.")
     String id = "";
 
@@ -99,11 +101,9 @@ final class NodeCommand implements Callable<Integer> {
         NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost, secrets != null)
                 .inZone(zone);
         NodeLog log = new NodeLog();
-        CompletableFuture<Node> started = new CompletableFuture<>();
+        CompletableFuture<Runnable> stop = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            if (started.isDone()) {
-                leave(started.join());
-            }
+            stop.getNow(() -> {}).run();
             log.finish();
         }));
         HostPlatform platform = new HostPlatform(
@@ -114,13 +114,14 @@ final class NodeCommand implements Callable<Integer> {
         if (Long.getLong("x.nice", 0) > 0) {
             platform.cpu().favourLoopsFor(Long.getLong("x.nice"));
         }
-        started.complete(start(platform, new NodeSettings(address, seeds, Server.replanner())));
+        Node node = start(platform, new NodeSettings(address, seeds, Server.replanner()));
+        stop.complete(() -> leave(node, platform));
         Access access = secrets == null ? Access.OPEN : secrets.clients();
         Server server = Server.start(
-                started.join(), access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());
-        PostgresPort.open(server, started.join(), access, ports.postgres());
-        new Senders(started.join(), receivers()).start();
-        WarmUp.inBackground(new SpareTime(started.join(), platform.cpu())::await);
+                node, access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());
+        PostgresPort.open(server, node, access, ports.postgres());
+        new Senders(node, receivers()).start();
+        WarmUp.inBackground(new SpareTime(node, platform.cpu())::await);
         SelfTraining.inBackground(platform.cpu());
 
         LoggerFactory.getLogger(NodeCommand.class)
@@ -172,10 +173,13 @@ final class NodeCommand implements Callable<Integer> {
         HostPlatform.haltAfter(log::finish).accept(cause);
     }
 
-    private static void leave(Node node) {
+    private static void leave(Node node, HostPlatform platform) {
         var _ = node.leave()
                 .completeOnTimeout(false, LEAVE_PATIENCE_MS, TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> false)
+                .join();
+        platform.endForces(FORCES_PATIENCE_MS)
+                .completeOnTimeout(null, 2 * FORCES_PATIENCE_MS, TimeUnit.MILLISECONDS)
                 .join();
     }
 

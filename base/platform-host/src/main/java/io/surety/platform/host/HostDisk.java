@@ -32,6 +32,9 @@ final class HostDisk implements Disk {
     private static final Logger LOG = LoggerFactory.getLogger(HostDisk.class);
     private static final String SCRATCH = ".scratch";
 
+    /** In the scratch directory, so it lasts until the next start. It need not be durable: nor is the page cache. */
+    private static final String ALL_FORCES_SUCCEEDED = "forced";
+
     private static final long FREE_SPACE_KEPT_NANOS = 50_000_000;
 
     private record FreeSpace(long bytes, long atNanos) {}
@@ -41,6 +44,7 @@ final class HostDisk implements Disk {
     private final Path scratch;
     private final Executor blockingCalls;
     private final DirectoryLock lock;
+    private final Forces forces = new Forces();
     private final AtomicLong scratchNames = new AtomicLong();
     private final Map<String, CompletableFuture<Void>> lastReplacements = new ConcurrentHashMap<>();
 
@@ -57,11 +61,13 @@ final class HostDisk implements Disk {
         }
         this.lock = new DirectoryLock(root);
         forceName(root, existing);
+        boolean cacheIsTrue = Files.exists(scratch.resolve(ALL_FORCES_SUCCEEDED));
         deleteTree(scratch);
         Io.run("create", scratch, () -> Files.createDirectory(scratch));
-        // A mount point also holds lost+found, which only root may read.
-        PageCache.evictAll(
-                list("").stream().map(root::resolve).filter(Files::isReadable).toList());
+        if (!cacheIsTrue) {
+            // A mount point also holds lost+found, which only root may read.
+            PageCache.evictAll(list("").stream().map(root::resolve).filter(Files::isReadable).toList());
+        }
     }
 
     @Override
@@ -73,7 +79,7 @@ final class HostDisk implements Disk {
                 return FileChannel.open(file, CREATE, READ, WRITE);
             }
         });
-        return new HostFile(file, channel, blockingCalls, () -> forceName(file, root));
+        return new HostFile(file, channel, HostFile::write, forces, blockingCalls, () -> forceName(file, root));
     }
 
     @Override
@@ -82,8 +88,8 @@ final class HostDisk implements Disk {
         return Io.get("open", file, () -> {
             FileChannel direct = DirectWrites.open(file);
             return direct == null
-                    ? new HostFile(file, FileChannel.open(file, WRITE), blockingCalls, () -> {})
-                    : new HostFile(file, direct, DirectWrites::write, blockingCalls, () -> {});
+                    ? new HostFile(file, FileChannel.open(file, WRITE), HostFile::write, forces, blockingCalls, () -> {})
+                    : new HostFile(file, direct, DirectWrites::write, forces, blockingCalls, () -> {});
         });
     }
 
@@ -195,6 +201,13 @@ final class HostDisk implements Disk {
             freeSpace = known;
         }
         return known.bytes;
+    }
+
+    /** No force completes after this. If none has failed or hangs, the next start keeps what is in the page cache. */
+    void endForces(long patienceMs) throws IOException, InterruptedException {
+        if (forces.end(patienceMs)) {
+            Files.createFile(scratch.resolve(ALL_FORCES_SUCCEEDED));
+        }
     }
 
     void close() {

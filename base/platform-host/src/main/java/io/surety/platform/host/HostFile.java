@@ -26,6 +26,7 @@ final class HostFile implements DiskFile {
 
     private final Path path;
     private final Writing writing;
+    private final Forces forces;
     private final FileChannel channel;
     private final Executor forceThreads;
     private final Runnable forceName;
@@ -39,10 +40,11 @@ final class HostFile implements DiskFile {
     private @Nullable UncheckedIOException forceFailure;
 
     HostFile(Path path, FileChannel channel, Executor forceThreads, Runnable forceName) {
-        this(path, channel, HostFile::write, forceThreads, forceName);
+        this(path, channel, HostFile::write, new Forces(), forceThreads, forceName);
     }
 
-    HostFile(Path path, FileChannel channel, Writing writing, Executor forceThreads, Runnable forceName) {
+    HostFile(Path path, FileChannel channel, Writing writing, Forces forces, Executor forceThreads, Runnable forceName) {
+        this.forces = forces;
         this.writing = writing;
         this.path = path;
         this.channel = channel;
@@ -144,7 +146,7 @@ final class HostFile implements DiskFile {
 
     private void forceNow() {
         try {
-            Io.run("force", path, () -> channel.force(false));
+            forces.run(() -> Io.run("force", path, () -> channel.force(false)));
             if (!nameForced) {
                 forceName.run();
                 nameForced = true;

@@ -1,5 +1,7 @@
 package io.surety.platform.host;
 
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -173,6 +175,19 @@ public final class HostPlatform implements Platform, AutoCloseable {
     @Override
     public void reportDefect(String what, RuntimeException cause) {
         LOG.error("Carrying on after an {}", what, cause);
+    }
+
+    /** The last thing before the process exits, which lets the next start sooner. A hung disk may keep it from completing. */
+    public CompletableFuture<Void> endForces(long patienceMs) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        disk.endForces(patienceMs);
+                    } catch (IOException | InterruptedException e) {
+                        LOG.info("The next start will read its files from the disk again: {}", e.toString());
+                    }
+                },
+                blockingCalls);
     }
 
     /** Frees the threads, the port and the lock of an idle platform. A node has no need of this: it just exits. */

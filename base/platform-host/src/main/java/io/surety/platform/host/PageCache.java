@@ -20,9 +20,6 @@ final class PageCache {
 
     /** Evicts every file: the last process may have been killed inside a failing force of any of them. */
     static void evictAll(List<Path> trees) {
-        if (Boolean.getBoolean("x.noevict")) {
-            return;
-        }
         trees.stream()
                 .flatMap(top -> walk(top).stream())
                 .filter(Files::isRegularFile)

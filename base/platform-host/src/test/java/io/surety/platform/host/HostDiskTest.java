@@ -1,5 +1,6 @@
 package io.surety.platform.host;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -184,6 +185,42 @@ class HostDiskTest {
         }
         new HostDisk(directory, threads).close();
         assertThat(isCached(path)).isFalse();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theCacheIsKeptForOneStartAfterAllForcesHaveSucceeded(@TempDir Path directory)
+            throws IOException, InterruptedException {
+        HostDisk stopped = new HostDisk(directory, threads);
+        Path path = cachedFileIn(directory);
+        stopped.endForces(0);
+        stopped.close();
+
+        new HostDisk(directory, threads).close();
+        assertThat(isCached(path)).isTrue();
+        new HostDisk(directory, threads).close();
+        assertThat(isCached(path)).isFalse();
+    }
+
+    @Test
+    void forcesDoNotEndWellWhileOneRunsOrAfterOneHasFailed() throws IOException, InterruptedException {
+        Forces forces = new Forces();
+        forces.run(() -> assertThat(CompletableFuture.supplyAsync(() -> endsWell(forces), threads).join()).isFalse());
+
+        Path path = Files.createTempFile("surety-", ".closed");
+        FileChannel closed = FileChannel.open(path, WRITE, DELETE_ON_CLOSE);
+        closed.close();
+        assertThat(new HostFile(path, closed, HostFile::write, forces, threads, () -> {}).forceHere())
+                .isCompletedExceptionally();
+        assertThat(forces.end(0)).isFalse();
+    }
+
+    private static boolean endsWell(Forces forces) {
+        try {
+            return forces.end(0);
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
     }
 
     /** Its page is clean and cached, which is how a failed force leaves one. */
