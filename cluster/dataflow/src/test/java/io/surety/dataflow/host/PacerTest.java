@@ -21,6 +21,7 @@ class PacerTest implements Pacer.Producer {
     private final Pacer pacer = new Pacer(loop, 1, this);
     private final List<String> ran = new ArrayList<>();
     private boolean ahead = true;
+    private boolean caughtUp = true;
 
     @Test
     void gettingReadyWaitsForEveryOtherPartitionsSlide() {
@@ -44,6 +45,17 @@ class PacerTest implements Pacer.Producer {
         assertThat(ran).containsExactly("own", "standby");
     }
 
+    @Test
+    void theWindowThatReadersWillAskForIsLoadedFirstButAfterLiveWork() {
+        caughtUp = false;
+        loop.executeSlice(1, new Work.Task(1), Urgency.LOADING, () -> ran.add("another"));
+        pacer.queue(() -> ran.add("own"));
+        addStandby();
+        simulation.runFor(100);
+
+        assertThat(ran).containsExactly("standby", "own", "another");
+    }
+
     private void addStandby() {
         loop.executeSlice(1, new Work.Task(1), Urgency.STANDBY, () -> ran.add("standby"));
     }
@@ -60,6 +72,11 @@ class PacerTest implements Pacer.Producer {
 
     @Override
     public boolean caughtUp() {
+        return caughtUp;
+    }
+
+    @Override
+    public boolean isAskedFirst() {
         return true;
     }
 
