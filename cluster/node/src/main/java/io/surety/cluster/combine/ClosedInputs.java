@@ -1,5 +1,6 @@
 package io.surety.cluster.combine;
 
+import io.surety.control.catalog.Standing;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionCalls;
 import io.surety.cluster.tree.Branch;
@@ -126,7 +127,9 @@ public final class ClosedInputs {
         services.control().inGoodTime(loop, scope.streamId(), after + 1, ask);
     }
 
-    private CompletableFuture<Answer<Span>> ask(Branch branch, ValueRange range) {
+    private boolean isBackfill() { return services.control().map().counts(scope.countsId()).filter(counts -> counts.standing() == Standing.BACKFILL).isPresent(); }
+
+private CompletableFuture<Answer<Span>> ask(Branch branch, ValueRange range) {
         Rpc rpc = services.links().rpc();
         List<String> hosts = services.control().replicas(scope.hostOf(branch));
         PartitionCalls.CountsRequest request = scope.request(branch, range, after);
@@ -141,7 +144,8 @@ public final class ClosedInputs {
         }
         // The first replica leads, and so closes a slide before the others.
         List<String> nearest = services.control().nearest(scope.hostOf(branch));
-        boolean computesHere = nearest.indexOf(services.links().self()) == 0;
+        // No result waits for a backfill, so one replica counts for all the owners.
+boolean computesHere = nearest.indexOf(services.links().self()) == 0 && !isBackfill();
         return rpc.askInTurn(computesHere ? nearest : hosts, patienceMs, PartitionCalls.COUNTS, request);
     }
 }

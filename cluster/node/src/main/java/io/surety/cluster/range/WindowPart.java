@@ -29,6 +29,7 @@ final class WindowPart implements Site<WindowOperator> {
     private final OperatorHost<WindowOperator> host;
     private long floor;
     private long decided;
+private boolean oneOff;
 
     WindowPart(Hosting node, Loop loop, Loop windowLoop, RangeCalls.Window id, Feed feed, Ring ring) {
         this.platform = node.links().platform();
@@ -51,13 +52,14 @@ final class WindowPart implements Site<WindowOperator> {
     void update(List<TaskEntry> tasks, long ringFloor, long decidedThrough) {
         floor = ringFloor;
         decided = decidedThrough;
-        if (!tasks.stream().allMatch(TaskEntry::oneOff)) {
+        oneOff = tasks.stream().allMatch(TaskEntry::oneOff);
+if (!oneOff) {
             host.keepCheckpointsIn(checkpoints);
         }
         host.update(
                 "the distinct values of " + tasks.stream().map(TaskEntry::name).collect(Collectors.joining(", ")),
                 tasks.stream().mapToInt(TaskEntry::priority).max().orElseThrow());
-        host.tell(operator -> operator.keepUpWith(decided));
+        if (mayRun()) { host.tell(operator -> operator.keepUpWith(decided)); }
     }
 
     long ringNeededAfter() {
@@ -71,8 +73,10 @@ final class WindowPart implements Site<WindowOperator> {
         return host.running().map(WindowOperator::waitingFor).orElse(null);
     }
 
-    @Override
-    public WindowOperator start(Start start) {
+    /** A query's tree is loaded only where it is asked for. */
+@Override public boolean mayRun() { return !oneOff || host.running().isPresent(); }
+
+@Override public WindowOperator start(Start start) {
         WindowOperator operator =
                 new WindowOperator(platform, host.guarded(windowLoop), ring, id, floor, start, host::wake);
         operator.keepUpWith(decided);
