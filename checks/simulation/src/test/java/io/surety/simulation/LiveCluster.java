@@ -139,6 +139,19 @@ final class LiveCluster {
                 .toList();
     }
 
+    long firstAtMs(String action) {
+        return decisions.stream()
+                .filter(decision -> decision.action().equals(action))
+                .findFirst()
+                .orElseThrow()
+                .atMs();
+    }
+
+    /** The result that {@link #checkedLabels} begins with. */
+    long firstChecked() {
+        return from;
+    }
+
     List<List<String>> placements() {
         ClusterStatus.StreamStatus stream = status().streams().getFirst();
         return Stream.concat(

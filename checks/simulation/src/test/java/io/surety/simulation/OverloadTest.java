@@ -16,6 +16,9 @@ import tools.jackson.databind.JsonNode;
 class OverloadTest {
     private static final int TOO_SLOW_US = 75_000;
 
+    private static final int SLICE_AT_THE_LIMIT_US = 80_000;
+    private static final long CEILING_MS = 4_000;
+
     private final LiveCluster live = new LiveCluster(1, 3);
 
     @BeforeEach
@@ -87,12 +90,26 @@ class OverloadTest {
     /** Tolerant's turn now ends just at its ceiling, so a slice of background that has begun can make it late. */
     @Test
     void atTheLimitOfTheMachinesATaskGivesWayOnlyWhereTheLowerPriorityHas() {
-        setCost(80_000);
+        long from = live.firstChecked();
+        setCost(SLICE_AT_THE_LIMIT_US);
         live.run(150);
         setCost(0);
         requireRecovery();
 
-        assertThat(live.checkedLabels("tolerant"))
+        // The controller needs two surveys to declare an overload. Until then no label can name one.
+        long declaredAtMs = live.firstAtMs("declared an overload");
+        List<JsonNode> before = live.results("tolerant", from, declaredAtMs / 1000).stream()
+                .takeWhile(result -> decidedAtMs(result) < declaredAtMs)
+                .toList();
+        assertThat(before)
+                .isNotEmpty()
+                .allMatch(result -> result.at("/quality/level").asString().equals("exact")
+                        && decidedAtMs(result)
+                                <= result.get("window_end").asLong() * 1000
+                                        + CEILING_MS
+                                        + SLICE_AT_THE_LIMIT_US / 1000);
+        List<String> labels = live.checkedLabels("tolerant");
+        assertThat(labels.subList(before.size(), labels.size()))
                 .anyMatch(label -> label.contains("degraded"))
                 .allMatch(label -> label.equals("exact") || label.endsWith("by overload"));
         requireOrderUntilBackgroundCatchesUp();
@@ -302,6 +319,10 @@ class OverloadTest {
         setCost(us);
         IntStream.range(0, live.cluster.size())
                 .forEach(node -> live.cluster.machine(node).setLightTaskCostUs(us));
+    }
+
+    private static long decidedAtMs(JsonNode result) {
+        return Math.round(result.get("decided_at").asDouble() * 1000);
     }
 
     private void setCost(int us) {
