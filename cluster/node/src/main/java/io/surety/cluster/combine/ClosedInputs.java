@@ -1,10 +1,10 @@
 package io.surety.cluster.combine;
 
-import io.surety.control.catalog.Standing;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionCalls;
 import io.surety.cluster.tree.Branch;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Standing;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
 import io.surety.mesh.Rpc;
@@ -127,9 +127,15 @@ public final class ClosedInputs {
         services.control().inGoodTime(loop, scope.streamId(), after + 1, ask);
     }
 
-    private boolean isBackfill() { return services.control().map().counts(scope.countsId()).filter(counts -> counts.standing() == Standing.BACKFILL).isPresent(); }
+    private boolean isBackfill() {
+        return services.control()
+                .map()
+                .counts(scope.countsId())
+                .filter(counts -> counts.standing() == Standing.BACKFILL)
+                .isPresent();
+    }
 
-private CompletableFuture<Answer<Span>> ask(Branch branch, ValueRange range) {
+    private CompletableFuture<Answer<Span>> ask(Branch branch, ValueRange range) {
         Rpc rpc = services.links().rpc();
         List<String> hosts = services.control().replicas(scope.hostOf(branch));
         PartitionCalls.CountsRequest request = scope.request(branch, range, after);
@@ -145,7 +151,7 @@ private CompletableFuture<Answer<Span>> ask(Branch branch, ValueRange range) {
         // The first replica leads, and so closes a slide before the others.
         List<String> nearest = services.control().nearest(scope.hostOf(branch));
         // No result waits for a backfill, so one replica counts for all the owners.
-boolean computesHere = nearest.indexOf(services.links().self()) == 0 && !isBackfill();
+        boolean computesHere = nearest.indexOf(services.links().self()) == 0 && !isBackfill();
         return rpc.askInTurn(computesHere ? nearest : hosts, patienceMs, PartitionCalls.COUNTS, request);
     }
 }

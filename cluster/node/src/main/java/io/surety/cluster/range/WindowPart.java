@@ -29,7 +29,7 @@ final class WindowPart implements Site<WindowOperator> {
     private final OperatorHost<WindowOperator> host;
     private long floor;
     private long decided;
-private boolean oneOff;
+    private boolean oneOff;
 
     WindowPart(Hosting node, Loop loop, Loop windowLoop, RangeCalls.Window id, Feed feed, Ring ring) {
         this.platform = node.links().platform();
@@ -53,13 +53,15 @@ private boolean oneOff;
         floor = ringFloor;
         decided = decidedThrough;
         oneOff = tasks.stream().allMatch(TaskEntry::oneOff);
-if (!oneOff) {
+        if (!oneOff) {
             host.keepCheckpointsIn(checkpoints);
         }
         host.update(
                 "the distinct values of " + tasks.stream().map(TaskEntry::name).collect(Collectors.joining(", ")),
                 tasks.stream().mapToInt(TaskEntry::priority).max().orElseThrow());
-        if (mayRun()) { host.tell(operator -> operator.keepUpWith(decided)); }
+        if (mayRun()) {
+            host.tell(operator -> operator.keepUpWith(decided));
+        }
     }
 
     long ringNeededAfter() {
@@ -74,9 +76,13 @@ if (!oneOff) {
     }
 
     /** A query's tree is loaded only where it is asked for. */
-@Override public boolean mayRun() { return !oneOff || host.running().isPresent(); }
+    @Override
+    public boolean mayRun() {
+        return !oneOff || host.running().isPresent();
+    }
 
-@Override public WindowOperator start(Start start) {
+    @Override
+    public WindowOperator start(Start start) {
         WindowOperator operator =
                 new WindowOperator(platform, host.guarded(windowLoop), ring, id, floor, start, host::wake);
         operator.keepUpWith(decided);

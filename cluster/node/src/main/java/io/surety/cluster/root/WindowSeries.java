@@ -1,11 +1,11 @@
 package io.surety.cluster.root;
 
-import io.surety.dataflow.feed.FeedReader;
 import io.surety.api.NodeAddress;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.RangeCalls;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.dataflow.feed.FeedReader;
 import io.surety.dataflow.host.Milestone;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
@@ -40,7 +40,7 @@ final class WindowSeries {
     private static final long QUANTILE_BYTES = 112;
     private static final long RANK_PATIENCE_MS = 40;
     private static final long LONGEST_REST_MS = 500;
-private static final long LONE_OWNER_PATIENCE_MS = 20_000;
+    private static final long LONE_OWNER_PATIENCE_MS = 20_000;
 
     private final NodeServices services;
     private final Loop loop;
@@ -260,23 +260,25 @@ private static final long LONE_OWNER_PATIENCE_MS = 20_000;
         asked = ranges.stream()
                 .map(range -> services.links()
                         .rpc()
-                        .askAny(ownersToAsk(range), 0,
-                                RangeCalls.TOTALS,
-                                new RangeCalls.TotalsRequest(range, after)))
+                        .askAny(ownersToAsk(range), 0, RangeCalls.TOTALS, new RangeCalls.TotalsRequest(range, after)))
                 .toList();
         return Async.then(loop, Async.all(loop, asked), answers -> findQuantiles(after, limit, ranges, answers));
     }
 
     /** A live window has all its owners keep up. For a query one will do, unless it gets nowhere. */
-private List<String> ownersToAsk(RangeCalls.Window range) {
- List<String> owners = services.control().replicas(range.ring());
- List<String> reachable = owners.stream().filter(services.links().peers()::reachable).toList();
- boolean stalled = services.links().clock().nowMs() - progressedAtMs > LONE_OWNER_PATIENCE_MS;
- return !ends() || stalled || reachable.isEmpty() ? owners : List.of(reachable.getFirst()); }
+    private List<String> ownersToAsk(RangeCalls.Window range) {
+        List<String> owners = services.control().replicas(range.ring());
+        List<String> reachable =
+                owners.stream().filter(services.links().peers()::reachable).toList();
+        boolean stalled = services.links().clock().nowMs() - progressedAtMs > LONE_OWNER_PATIENCE_MS;
+        return !ends() || stalled || reachable.isEmpty() ? owners : List.of(reachable.getFirst());
+    }
 
-private boolean ends() { return last != Long.MAX_VALUE; }
+    private boolean ends() {
+        return last != Long.MAX_VALUE;
+    }
 
-private CompletableFuture<Batch> findQuantiles(
+    private CompletableFuture<Batch> findQuantiles(
             long after, long limit, List<RangeCalls.Window> ranges, List<Answer<RangeCalls.Totals>> answers) {
         CountsEntry counts = directory.coveredBy(ranges);
         long end = Math.min(limit, directory.settledThrough());
@@ -353,7 +355,11 @@ private CompletableFuture<Batch> findQuantiles(
                 .toList();
         return services.links()
                 .rpc()
-                .askInTurn(owners, ends() ? FeedReader.PATIENCE_FOR_NEW_MS : RANK_PATIENCE_MS, RangeCalls.RANKS, new RangeCalls.RanksRequest(range, questions))
+                .askInTurn(
+                        owners,
+                        ends() ? FeedReader.PATIENCE_FOR_NEW_MS : RANK_PATIENCE_MS,
+                        RangeCalls.RANKS,
+                        new RangeCalls.RanksRequest(range, questions))
                 .thenApply(Answer::value);
     }
 }
