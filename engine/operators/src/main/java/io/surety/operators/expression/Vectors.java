@@ -64,6 +64,10 @@ public final class Vectors {
         if (one.isPlain() && other.isPlain()) {
             return one.numbers()[row] == other.numbers()[otherRow];
         }
+        return haveSameParts(one, row, other, otherRow);
+    }
+
+    private static boolean haveSameParts(Vector one, int row, Vector other, int otherRow) {
         return one.state(row) == other.state(otherRow)
                 && one.numberAt(row) == other.numberAt(otherRow)
                 && Objects.equals(one.textAt(row), other.textAt(otherRow));
@@ -72,14 +76,19 @@ public final class Vectors {
     /** Sets the mark of each row whose cell differs from the next row's, and clears none. */
     public static void markSteps(Vector vector, boolean[] marks) {
         long[] numbers = vector.numbers();
+        int last = vector.size() - 1;
         if (vector.isPlain()) {
-            for (int row = 0; row < vector.size() - 1; row++) {
+            for (int row = 0; row < last; row++) {
                 marks[row] |= numbers[row] != numbers[row + 1];
             }
+        } else if (vector.isText() || vector.hasFailure()) {
+            for (int row = 0; row < last; row++) {
+                marks[row] = marks[row] || !haveSameParts(vector, row, vector, row + 1);
+            }
         } else {
-            for (int row = 0; row < vector.size() - 1; row++) {
-                marks[row] =
-                        marks[row] || vector.state(row) != vector.state(row + 1) || !same(vector, row, vector, row + 1);
+            for (int row = 0; row < last; row++) {
+                long ofValues = (numbers[row] ^ numbers[row + 1]) & (vector.state(row) - 1);
+                marks[row] |= (ofValues | (vector.state(row) ^ vector.state(row + 1))) != 0;
             }
         }
     }

@@ -86,7 +86,9 @@ final class LastRows {
             return Changes.NONE;
         }
         int[] groupOfChange = new int[count];
-        Arrays.setAll(groupOfChange, change -> groups[places[change]]);
+        for (int change = 0; change < count; change++) {
+            groupOfChange[change] = groups[places[change]];
+        }
         Rows aggregates = Rows.blank(count, values.length);
         for (int column = 0; column < values.length; column++) {
             exchange(column, next.aggregates.column(column), places, groupOfChange, signs, aggregates.column(column));

@@ -171,10 +171,8 @@ final class WindowRows {
 
     private int[] takeChanged(int most) {
         int[] groups = new int[Math.min(most, window.groupCapacity())];
-        int count = 0;
-        for (; count < groups.length && nextChanged != GroupSet.END; nextChanged = changed.next(nextChanged + 1)) {
-            groups[count++] = nextChanged;
-        }
+        int count = changed.list(nextChanged, groups);
+        nextChanged = count == 0 ? GroupSet.END : changed.next(groups[count - 1] + 1);
         return IntArrays.trim(groups, count);
     }
 

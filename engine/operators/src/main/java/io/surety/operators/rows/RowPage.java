@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class RowPage {
     static final int MOST_ROWS = 128;
 
+    /** Steps that a processor can foresee let it fetch ahead, where a binary search would wait for each miss. */
+    static final int STRIDE = 8;
+
     private static final int OBJECT_BYTES = 40;
     private static final int SPARE_ROWS = 8;
 
@@ -42,10 +45,17 @@ final class RowPage {
 
     /** As a slot's first {@code count} columns compare with a row's. */
     int compare(int slot, Rows rows, int row, int count) {
+        if (count == 1 && states == null && rows.column(0).isPlain()) {
+            return Long.compare(layout.get(numbers, slot, 0), rows.column(0).numbers()[row]);
+        }
+        return compareCells(slot, rows, row, count);
+    }
+
+    private int compareCells(int slot, Rows rows, int row, int count) {
         for (int column = 0; column < count; column++) {
             Vector cells = rows.column(column);
             long number = layout.get(numbers, slot, column);
-            int order = isPlain() && cells.isPlain()
+            int order = states == null && cells.isPlain()
                     ? Long.compare(number, cells.numbers()[row])
                     : Vectors.compare(stateAt(slot, column), number, textAt(slot, column), cells, row);
             if (order != 0) {
@@ -53,6 +63,22 @@ final class RowPage {
             }
         }
         return 0;
+    }
+
+    /** From a slot on, passes over some rows that come before another, if their first numbers tell that quickly. */
+    int skipBelow(int from, Rows rows, int row) {
+        Vector firsts = rows.column(0);
+        int slot = from;
+        if (states == null && firsts.isPlain()) {
+            long first = firsts.numbers()[row];
+            while (slot + STRIDE <= size && layout.get(numbers, slot + STRIDE - 1, 0) < first) {
+                slot += STRIDE;
+            }
+            while (slot < size && layout.get(numbers, slot, 0) < first) {
+                slot++;
+            }
+        }
+        return slot;
     }
 
     /** Copies a slot into a row of blank rows. */

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * in order pass through memory once, forwards. Others are only slower. See journal/rows-by-column.md.
  */
 final class SortedRows {
-    private static final int STRIDE = 8;
-
     /**
      * What became of some rows that were put in.
      *
@@ -212,16 +210,17 @@ final class SortedRows {
         return scan(step == 1 ? slot + 1 : 0, rows, row);
     }
 
-    /** Steps that a processor can foresee let it fetch ahead, where a binary search would wait for each miss. */
     private boolean scan(int from, Rows rows, int row) {
         RowPage page = pages.get(pageAt);
-        int slot = from;
-        while (slot + STRIDE <= page.size() && page.compare(slot + STRIDE - 1, rows, row, keyCount) < 0) {
-            slot += STRIDE;
+        int slot = page.skipBelow(from, rows, row);
+        int order = slot < page.size() ? page.compare(slot, rows, row, keyCount) : 1;
+        while (order < 0
+                && slot + RowPage.STRIDE < page.size()
+                && page.compare(slot + RowPage.STRIDE, rows, row, keyCount) < 0) {
+            slot += RowPage.STRIDE;
         }
-        int order = -1;
-        while (slot < page.size() && (order = page.compare(slot, rows, row, keyCount)) < 0) {
-            slot++;
+        while (order < 0) {
+            order = ++slot < page.size() ? page.compare(slot, rows, row, keyCount) : 1;
         }
         slotAt = slot;
         return order == 0;

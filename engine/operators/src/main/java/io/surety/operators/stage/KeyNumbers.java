@@ -45,10 +45,27 @@ public final class KeyNumbers {
 
     /** The number of each row's key, which is added if it is absent. */
     public int[] numbersOf(Rows rows) {
-        int[] numbers = new int[rows.size()];
-        if (numbers.length == 0) {
-            return numbers;
+        // A row that changes comes twice, and a home's plugs often come together.
+        boolean[] endsRun = rows.steps(keyCount);
+        int[] numbers = new int[endsRun.length];
+        int runs = 0;
+        for (int index = 0; index < numbers.length; index++) {
+            numbers[runs] = index;
+            runs += endsRun[index] ? 1 : 0;
         }
+        if (runs == numbers.length) {
+            return runs == 0 ? numbers : lookUp(rows);
+        }
+        int[] ofRuns = lookUp(rows.keys(keyCount).select(numbers, runs));
+        for (int index = 0, run = 0; index < numbers.length; index++) {
+            numbers[index] = ofRuns[run];
+            run += endsRun[index] ? 1 : 0;
+        }
+        return numbers;
+    }
+
+    private int[] lookUp(Rows rows) {
+        int[] numbers = new int[rows.size()];
         long[] hashes = hashesOf(rows);
         int mask = slots.length - 1;
         for (int index = 0; index < numbers.length; index++) {
@@ -62,8 +79,11 @@ public final class KeyNumbers {
             }
             numbers[index] = (slot & mask) - 1;
         }
+        for (int column = 0; column < keyCount; column++) {
+            dropMismatches(numbers, keys.column(column), rows.column(column));
+        }
         for (int index = 0; index < numbers.length; index++) {
-            if (numbers[index] < 0 || !isKey(numbers[index], rows, index)) {
+            if (numbers[index] < 0) {
                 numbers[index] = findOrAdd(rows, index, hashes[index]);
             }
         }
@@ -98,6 +118,14 @@ public final class KeyNumbers {
     /** Without the texts, as for a {@link Row}. */
     public long heapBytes() {
         return keys.heapBytes() + HeapSize.of(slots) + HeapSize.of(free);
+    }
+
+    private static void dropMismatches(int[] numbers, Vector known, Vector cells) {
+        for (int index = 0; index < numbers.length; index++) {
+            if (numbers[index] >= 0 && !Vectors.same(known, numbers[index], cells, index)) {
+                numbers[index] = -1;
+            }
+        }
     }
 
     private int findOrAdd(Rows rows, int index, long hash) {

@@ -72,6 +72,19 @@ public final class GroupSet {
         return marks == 0 ? END : word * Long.SIZE + Long.numberOfTrailingZeros(marks);
     }
 
+    /** Fills an array with its groups from this one on, as far as there are any, and returns how many those were. */
+    public int list(int from, int[] groups) {
+        int count = 0;
+        for (int group = next(from); group != END && count < groups.length; group = next((group | 63) + 1)) {
+            long marks = (everything ? -1 : words[group >>> 6]) & (-1L << group);
+            int most = Math.min(groups.length, everything ? count + groupLimit - group : Integer.MAX_VALUE);
+            for (; marks != 0 && count < most; marks &= marks - 1) {
+                groups[count++] = (group & -Long.SIZE) + Long.numberOfTrailingZeros(marks);
+            }
+        }
+        return count;
+    }
+
     public void clear() {
         if (tracked > 0) {
             Arrays.fill(words, 0);

@@ -11,6 +11,7 @@ import io.surety.storage.block.NarrowColumn;
 import io.surety.storage.block.Tiles;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A count for each group, sliced by bit: each tile of 1,024 groups has a plane for each bit of its counts. So a bitmap of
@@ -31,6 +32,7 @@ final class Tally {
     private long[] byRow = LongArrays.EMPTY_ARRAY;
     private long[] planes = LongArrays.EMPTY_ARRAY;
     private boolean[] changedTiles = {};
+    private @Nullable ExtraCounts extras;
     private int depth = LEAST_DEPTH;
 
     /** Makes room for whole tiles of groups. */
@@ -83,14 +85,20 @@ final class Tally {
         Tiles tile = Math.abs(delta) == 1 ? readings.wholeTile() : null;
         int firsts = tile == null ? 0 : tile.firsts();
         long[] marks = markAtMost(readings, limit);
-        if (tile != null && firsts == Tiles.KEYS) {
+        if (tile != null && limit == Long.MAX_VALUE) {
+            step(tile.number(), tile.present(), delta);
+        } else if (tile != null && firsts == Tiles.KEYS) {
             step(tile.number(), marks, delta);
         } else if (tile != null) {
             Marks.spread(marks, tile.present(), WORDS, byKey);
             step(tile.number(), byKey, delta);
         }
-        if (firsts < readings.size()) {
-            countRows(readings.groups(), marks, firsts, readings.size(), delta);
+        if (tile == null) {
+            countRows(readings.groups(), marks, readings.size(), delta);
+        } else if (firsts < readings.size()) {
+            extras = extras == null ? new ExtraCounts() : extras;
+            int extraDepth = extras.count(readings.groups(), marks, firsts, readings.size());
+            add(tile.number(), extras.planes(), extraDepth, delta);
         }
     }
 
@@ -110,19 +118,28 @@ final class Tally {
 
     /** Adds 1 or -1 to the marked counts of a tile. */
     private void step(int tile, long[] marks, int sign) {
-        if (Arrays.equals(marks, 0, WORDS, NO_MARKS, 0, WORDS)) {
+        add(tile, marks, Arrays.equals(marks, 0, WORDS, NO_MARKS, 0, WORDS) ? 0 : 1, sign);
+    }
+
+    /** Adds the counts in so many planes to those of a tile, or subtracts them. */
+    private void add(int tile, long[] terms, int termDepth, int sign) {
+        if (termDepth == 0) {
             return;
         }
+        while (depth < termDepth) {
+            deepen(sign);
+        }
         changedTiles[tile] = true;
-        if (Kernels.best().addPlanes(marks, 0, WORDS, sign >> 1, planes, startOf(tile), startOf(tile + 1), carries)) {
+        if (Kernels.best()
+                .addPlanes(terms, 0, termDepth * WORDS, sign >> 1, planes, startOf(tile), startOf(tile + 1), carries)) {
             deepen(sign);
             System.arraycopy(carries, 0, planes, startOf(tile + 1) - WORDS, WORDS);
         }
     }
 
     /** Rows mostly come in the order of their groups, so those of one word of groups are summed first, in three planes. */
-    private void countRows(int[] groups, long[] marks, int from, int to, int delta) {
-        for (int row = from; row < to; ) {
+    private void countRows(int[] groups, long[] marks, int to, int delta) {
+        for (int row = 0; row < to; ) {
             int word = groups[row] >>> 6;
             long ones = 0;
             long twos = 0;
