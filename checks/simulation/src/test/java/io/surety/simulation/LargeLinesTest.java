@@ -115,7 +115,7 @@ class LargeLinesTest {
     @Test
     void aFirstLineThatDoesNotFitEndsNoSubscriberWhoNeedsOnlyChanges() {
         homes.cluster.machine(0).kill();
-        homes.cluster.machine(0).setHeapBytes(32 << 20);
+        homes.cluster.machine(0).setHeapBytes(24 << 20);
         homes.cluster.restart(0);
         homes.cluster.awaitServing();
         // It began while there were no rows, and then got them a few at a time.
