@@ -169,7 +169,7 @@ final class FollowerLink {
                 && sentIndex >= core.log().trimmedIndex()
                 && sentBytes < MAX_APPEND_BYTES
                 && lastSequence - answeredSequence < MOST_UNANSWERED
-                && answers.ms() >= PIPELINE_FROM_MS;
+                && Math.max(answers.ms(), seat.nowMs() - appendedMs) >= PIPELINE_FROM_MS;
     }
 
     private void append(long awaitedIndex) {
