@@ -1,5 +1,6 @@
 package io.surety.consensus.store;
 
+import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.platform.Crc32c;
 import io.surety.platform.DiskFile;
 import io.surety.protocol.bytes.ByteReader;
@@ -99,7 +100,15 @@ final class LogFrames {
         }
         return version < FIRST_STAMPED_VERSION
                 ? Stamp.NONE
-                : new Stamp(in.getLong(), in.getVarint(), in.getCount(Integer.MAX_VALUE));
+                : readStamp(in.getLong(), in);
+    }
+
+    private static Stamp readStamp(long nonce, ByteReader in) {
+        Stamp stamp = new Stamp(nonce, in.getVarint(), in.getCount(Integer.MAX_VALUE));
+        if (Integer.bitCount(stamp.unitBytes) != 1) {
+            throw new MalformedBytesException("frames cannot start every " + stamp.unitBytes + " bytes");
+        }
+        return stamp;
     }
 
     /** The bytes may be anything that once was in the file, so nothing is parsed before the nonce has matched. */
@@ -109,7 +118,7 @@ final class LogFrames {
             return first;
         }
         return in.remaining() >= Long.BYTES && in.getLong() == first.nonce
-                ? new Stamp(first.nonce, in.getVarint(), in.getCount(Integer.MAX_VALUE))
+                ? readStamp(first.nonce, in)
                 : null;
     }
 
