@@ -31,7 +31,7 @@ final class PortTarget implements Target {
     private static final int INPUTS_PER_CLUSTER = 100;
 
     private static final String READINGS =
-            "ts,home,plug,load\n%d,1,1,41.5\n%<d.5,-2,1,0\n".formatted(Specimen.START_SECOND + 14);
+            "ts,home,plug,load\n%d,1,1,41.5\n%<d.5,-2,1,0\n".formatted(Specimen.START_SECOND + 13);
 
     private final BiFunction<Ports, byte[], String> port;
     private final List<byte[]> samples;

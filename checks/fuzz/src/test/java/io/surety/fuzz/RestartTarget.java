@@ -46,7 +46,7 @@ final class RestartTarget {
 
     static Target ofThisVersion() {
         RestartTarget target = new RestartTarget(Specimen.eventful(SNAPSHOT_OFTEN, (_, _) -> {}).cluster);
-        return target.damage("identity", "generations", "lineage", "map", "refusals");
+        return target.damage("identity", "generations", "lineage", "map", "refusals.twin");
     }
 
     static Target ofLastRelease() {
