@@ -1,10 +1,10 @@
 package io.surety.consensus.store;
 
-import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.platform.Crc32c;
 import io.surety.platform.DiskFile;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -98,9 +98,7 @@ final class LogFrames {
             throw new IllegalStateException(
                     path + " has format " + version + ", but this build reads up to " + FORMAT_VERSION);
         }
-        return version < FIRST_STAMPED_VERSION
-                ? Stamp.NONE
-                : readStamp(in.getLong(), in);
+        return version < FIRST_STAMPED_VERSION ? Stamp.NONE : readStamp(in.getLong(), in);
     }
 
     private static Stamp readStamp(long nonce, ByteReader in) {
@@ -117,9 +115,7 @@ final class LogFrames {
         if (first.equals(Stamp.NONE)) {
             return first;
         }
-        return in.remaining() >= Long.BYTES && in.getLong() == first.nonce
-                ? readStamp(first.nonce, in)
-                : null;
+        return in.remaining() >= Long.BYTES && in.getLong() == first.nonce ? readStamp(first.nonce, in) : null;
     }
 
     private static byte @Nullable [] readBody(DiskFile file, long offset, long size) {
