@@ -13,6 +13,19 @@ public interface Disk {
     /** Opens a file, creating it and its directories if needed. */
     DiskFile open(String path);
 
+    /**
+     * Opens a file whose name is durable, only to write it. It bypasses the page cache where it can, so each write must
+     * cover whole {@link #writeUnitBytes units}. Several threads may each have one open, and none hears of another's failure.
+     */
+    default DiskFile openUncached(String path) {
+        return open(path);
+    }
+
+    /** A power of two. */
+    default int writeUnitBytes() {
+        return DiskFile.PAGE_BYTES;
+    }
+
     /** The sorted names in a directory; none if it does not exist. */
     List<String> list(String directory);
 

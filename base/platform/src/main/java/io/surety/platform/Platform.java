@@ -4,6 +4,8 @@ import java.util.random.RandomGenerator;
 
 /** Everything that a node may touch outside its own memory. Core code reaches the world only through this. */
 public interface Platform {
+    int LOG_LOOPS = 9;
+
     Clock clock();
 
     Cpu cpu();
@@ -17,8 +19,8 @@ public interface Platform {
     /** One of a fixed set of loops for computing and file access. Equal numbers give the same loop. */
     Loop workerLoop(int number);
 
-    /** A loop of its own for the write-ahead log, so that operators never delay an acknowledgement. */
-    Loop logLoop();
+    /** One of the write-ahead log's {@link #LOG_LOOPS} loops, which may each be blocked by the disk. Operators never delay them. */
+    Loop logLoop(int number);
 
     /** A loop of its own for the control state and the roots, so that many tasks do not make the log's disk seem slow. */
     Loop controlLoop();

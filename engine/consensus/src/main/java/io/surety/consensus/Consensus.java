@@ -229,6 +229,7 @@ public final class Consensus {
     /** While true, this node's replicas leave the lead to a majority that has room, where there is one. */
     public void setDiskLow(boolean diskLow) {
         this.diskLow = diskLow;
+        host.log().setDiskLow(diskLow);
     }
 
     /** Takes the source of the usual round trip to this node's nearest peer. A node whose own is far the longest gives up leading. */

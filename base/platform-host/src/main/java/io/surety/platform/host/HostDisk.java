@@ -77,6 +77,17 @@ final class HostDisk implements Disk {
     }
 
     @Override
+    public DiskFile openUncached(String path) {
+        Path file = resolve(path);
+        return Io.get("open", file, () -> {
+            FileChannel direct = DirectWrites.open(file);
+            return direct == null
+                    ? new HostFile(file, FileChannel.open(file, WRITE), blockingCalls, () -> {})
+                    : new HostFile(file, direct, DirectWrites::write, blockingCalls, () -> {});
+        });
+    }
+
+    @Override
     public List<String> list(String directory) {
         Path folder = resolve(directory);
         return Io.get(
@@ -170,7 +181,9 @@ final class HostDisk implements Disk {
             });
         }
         forceName(target, root);
-        forceName(source, root);
+        if (!parent(source).equals(parent(target))) {
+            forceName(source, root);
+        }
     }
 
     @Override

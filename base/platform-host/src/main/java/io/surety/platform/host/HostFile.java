@@ -19,7 +19,13 @@ final class HostFile implements DiskFile {
     /** The kernel would gather gigabytes and write them at once, and every log on the disk would wait. See journal/unforced-writes.md. */
     static final int MAX_UNFORCED_BYTES = 8 << 20;
 
+    /** How bytes get to the channel. */
+    interface Writing {
+        void write(FileChannel channel, long position, byte[] from, int offset, int length) throws IOException;
+    }
+
     private final Path path;
+    private final Writing writing;
     private final FileChannel channel;
     private final Executor forceThreads;
     private final Runnable forceName;
@@ -33,6 +39,11 @@ final class HostFile implements DiskFile {
     private @Nullable UncheckedIOException forceFailure;
 
     HostFile(Path path, FileChannel channel, Executor forceThreads, Runnable forceName) {
+        this(path, channel, HostFile::write, forceThreads, forceName);
+    }
+
+    HostFile(Path path, FileChannel channel, Writing writing, Executor forceThreads, Runnable forceName) {
+        this.writing = writing;
         this.path = path;
         this.channel = channel;
         this.forceThreads = forceThreads;
@@ -60,7 +71,7 @@ final class HostFile implements DiskFile {
 
     @Override
     public void write(long position, byte[] from, int offset, int length) {
-        Io.run("write", path, () -> write(channel, position, from, offset, length));
+        Io.run("write", path, () -> writing.write(channel, position, from, offset, length));
         if (isNeglected(length)) {
             // A failure sticks, so the owner's next force reports it.
             var _ = force();

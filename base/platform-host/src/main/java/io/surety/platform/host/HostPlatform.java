@@ -40,7 +40,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     private final Consumer<Throwable> halt;
     private final HostDisk disk;
     private final HostLoop mainLoop;
-    private final HostLoop logLoop;
+    private final List<HostLoop> logLoops;
     private final HostLoop controlLoop;
     private final HostLoop controllerLoop;
     private final List<HostLoop> workers;
@@ -63,7 +63,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
         this.disk = new HostDisk(dataDirectory, blockingCalls);
         EventLoop eventLoop = Transport.newEventLoop(threads("main"));
         this.mainLoop = new HostLoop(eventLoop, halt);
-        this.logLoop = new HostLoop(new DefaultEventExecutor(threads("log")), halt);
+        this.logLoops = loops("log", LOG_LOOPS);
         this.controlLoop = new HostLoop(new DefaultEventExecutor(threads("control")), halt);
         this.controllerLoop = new HostLoop(new DefaultEventExecutor(threads("controller")), halt);
         this.workers = loopPerCore("worker", 0);
@@ -78,9 +78,13 @@ public final class HostPlatform implements Platform, AutoCloseable {
     }
 
     private List<HostLoop> loopPerCore(String name, int more) {
+        return loops(name, more + Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors()));
+    }
+
+    /** A loop has no thread until it has had a task. */
+    private List<HostLoop> loops(String name, int count) {
         DefaultThreadFactory factory = threads(name);
-        return IntStream.range(
-                        0, more + Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors()))
+        return IntStream.range(0, count)
                 .mapToObj(_ -> new HostLoop(new DefaultEventExecutor(factory), halt))
                 .toList();
     }
@@ -142,8 +146,8 @@ public final class HostPlatform implements Platform, AutoCloseable {
     }
 
     @Override
-    public Loop logLoop() {
-        return logLoop;
+    public Loop logLoop(int number) {
+        return logLoops.get(number);
     }
 
     @Override
@@ -175,7 +179,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     @Override
     public void close() {
         mainLoop.stop();
-        logLoop.stop();
+        logLoops.forEach(HostLoop::stop);
         controlLoop.stop();
         controllerLoop.stop();
         workers.forEach(HostLoop::stop);

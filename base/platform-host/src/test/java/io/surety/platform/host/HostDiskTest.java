@@ -51,6 +51,24 @@ class HostDiskTest {
         disk.close();
     }
 
+    @Test
+    void uncachedWritesOfAnySizeAreReadBackOverWhatWasCached() {
+        byte[] bytes = new byte[(9 << 20) + disk.writeUnitBytes()];
+        disk.replace("log", bytes).join();
+        assertThat(disk.read("log")).isEqualTo(bytes);
+
+        new Random(1).nextBytes(bytes);
+        int unit = disk.writeUnitBytes();
+        try (DiskFile first = disk.openUncached("log");
+                DiskFile second = disk.openUncached("log")) {
+            second.write(unit, bytes, unit, bytes.length - unit);
+            first.write(0, bytes, 0, unit);
+            first.forceHere().join();
+        }
+
+        assertThat(disk.read("log")).isEqualTo(bytes);
+    }
+
     /** A directory can be opened, and then every read of it fails, as on a bad sector. */
     @Test
     @EnabledOnOs(OS.LINUX)

@@ -34,6 +34,21 @@ final class ProcessDisk implements Disk {
     }
 
     @Override
+    public DiskFile openUncached(String path) {
+        StoredFile file = device().find(path);
+        if (file == null || !file.nameDurable()) {
+            throw new IllegalStateException("the name of " + path + " is not durable");
+        }
+        return open(path);
+    }
+
+    /** Smaller than a real disk's, since every byte is on the heap. */
+    @Override
+    public int writeUnitBytes() {
+        return 32;
+    }
+
+    @Override
     public List<String> list(String directory) {
         return device().list(directory);
     }

@@ -200,7 +200,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     }
 
     @Override
-    public Loop logLoop() {
+    public Loop logLoop(int number) {
         return loops.get(LOG_LOOP);
     }
 

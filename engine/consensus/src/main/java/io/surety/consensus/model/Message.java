@@ -11,7 +11,7 @@ public sealed interface Message {
     int term();
 
     /**
-     * Entries that follow {@code previous}. The leader sends a follower no more until it has answered.
+     * Entries that follow {@code previous}. The leader may send a few more before the answer, which stands for all before it.
      *
      * @param sequence repeated in the answer
      * @param quiet whether no result waits for them, so that they may wait a moment to share a forced write

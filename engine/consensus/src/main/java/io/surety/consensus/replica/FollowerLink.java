@@ -1,12 +1,16 @@
 package io.surety.consensus.replica;
 
+import io.surety.consensus.model.Entry;
 import io.surety.consensus.model.Message;
 import io.surety.consensus.model.Message.Accepted;
 import io.surety.consensus.model.Message.Append;
 import io.surety.consensus.model.Message.Pulse;
 import io.surety.consensus.model.Message.Rejected;
 import io.surety.consensus.model.Message.SnapshotReceipt;
+import io.surety.consensus.model.Position;
 import io.surety.consensus.raft.RaftCore;
+import io.surety.platform.TypicalDelay;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +26,11 @@ final class FollowerLink {
     /** Heartbeats share a connection with appends, and must not wait long behind one. */
     private static final int MAX_APPEND_BYTES = 2 << 20;
 
+    /** Where answers take this long, an entry that a result waits for does not wait for the last one's. */
+    private static final int PIPELINE_FROM_MS = 6;
+
+    private static final int MOST_UNANSWERED = 8;
+
     private final Seat seat;
     private final RaftCore core;
     private final Compaction compaction;
@@ -33,8 +42,17 @@ final class FollowerLink {
     private long previousIndex;
 
     private long lastSequence;
+    private long answeredSequence;
+
+    /** The last append, unless it has been answered. The fields below are about the run of appends that it ends. */
     private long awaitedSequence;
+
+    private long firstSequence;
+    private long sentIndex;
+    private long sentBytes;
     private long appendedMs;
+
+    private final TypicalDelay answers = new TypicalDelay();
     private long toldCommitIndex;
 
     /** When it was asked to rest, until it has answered. */
@@ -128,22 +146,38 @@ final class FollowerLink {
         return upload != null ? upload.index() : savedIndex;
     }
 
-    /** Sends what the follower lacks, unless it has yet to answer the last append. */
+    /** Sends what the follower lacks. As a rule it must first have answered, so that entries gather meanwhile. */
     void sendEntries(long awaitedIndex) {
         if (awaitedSequence == 0 && savedIndex < core.last().index() && !needsSnapshot()) {
-            awaitedSequence = ++lastSequence;
+            answeredSequence = lastSequence;
+            firstSequence = lastSequence + 1;
+            sentIndex = previousIndex;
+            sentBytes = 0;
             appendedMs = seat.nowMs();
-            boolean quiet = Math.min(previousIndex, toldCommitIndex) >= awaitedIndex;
-            toldCommitIndex = core.commitIndex();
-            seat.send(
-                    node,
-                    new Append(
-                            core.term(),
-                            core.log().positionOrStart(previousIndex),
-                            core.commitIndex(),
-                            awaitedSequence,
-                            quiet,
-                            core.log().after(previousIndex, MAX_APPEND_BYTES)));
+            append(awaitedIndex);
+        } else if (awaitedSequence != 0 && awaitedIndex > sentIndex && mayPipeline()) {
+            append(awaitedIndex);
+        }
+    }
+
+    private boolean mayPipeline() {
+        return previousIndex == savedIndex
+                && sentIndex >= core.log().trimmedIndex()
+                && sentBytes < MAX_APPEND_BYTES
+                && lastSequence - answeredSequence < MOST_UNANSWERED
+                && answers.ms() >= PIPELINE_FROM_MS;
+    }
+
+    private void append(long awaitedIndex) {
+        awaitedSequence = ++lastSequence;
+        boolean quiet = Math.min(sentIndex, toldCommitIndex) >= awaitedIndex;
+        toldCommitIndex = core.commitIndex();
+        Position previous = core.log().positionOrStart(sentIndex);
+        List<Entry> entries = core.log().after(sentIndex, (int) (MAX_APPEND_BYTES - sentBytes));
+        seat.send(node, new Append(core.term(), previous, core.commitIndex(), awaitedSequence, quiet, entries));
+        sentIndex += entries.size();
+        for (Entry entry : entries) {
+            sentBytes += entry.sizeBytes();
         }
     }
 
@@ -205,13 +239,7 @@ final class FollowerLink {
     void receive(Message message) {
         heardMs = seat.nowMs();
         switch (message) {
-            case Accepted accepted -> {
-                savedIndex = Math.max(savedIndex, accepted.index());
-                previousIndex = Math.max(previousIndex, savedIndex);
-                if (accepted.sequence() == awaitedSequence) {
-                    awaitedSequence = 0;
-                }
-            }
+            case Accepted accepted -> accepted(accepted);
             case Rejected rejected -> rejected(rejected);
             case Pulse received -> pulsed(received);
             case SnapshotReceipt receipt -> {
@@ -228,6 +256,20 @@ final class FollowerLink {
 
     void close() {
         closed = true;
+    }
+
+    private void accepted(Accepted accepted) {
+        savedIndex = Math.max(savedIndex, accepted.index());
+        previousIndex = Math.max(previousIndex, savedIndex);
+        if (awaitedSequence != 0 && accepted.sequence() > answeredSequence) {
+            if (answeredSequence < firstSequence) {
+                answers.add(seat.nowMs() - appendedMs);
+            }
+            answeredSequence = accepted.sequence();
+            if (answeredSequence == awaitedSequence) {
+                awaitedSequence = 0;
+            }
+        }
     }
 
     /** A follower that rejects what it had accepted has come back with an older disk. */

@@ -13,6 +13,8 @@ import io.surety.consensus.model.Message.SnapshotReceipt;
 import io.surety.consensus.model.Snapshot;
 import io.surety.consensus.raft.RaftCore;
 import io.surety.protocol.bytes.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +47,7 @@ final class Following {
     private final Elections elections;
     private final Compaction compaction;
     private final CatchUp catchUp;
-    private @Nullable HeldAnswer held;
+    private final Deque<HeldAnswer> held = new ArrayDeque<>();
     private @Nullable Download download;
     private long heardNodeMs;
     private boolean installing;
@@ -79,7 +81,10 @@ final class Following {
                 seat.host().log().hurry();
             }
             dropDownload();
-            held = new HeldAnswer(from, new Accepted(append.term(), index, append.sequence()));
+            // Whatever reaches as far is answered by this.
+            held.removeIf(earlier ->
+                    earlier.accepted().index() >= index || earlier.accepted().term() != append.term());
+            held.add(new HeldAnswer(from, new Accepted(append.term(), index, append.sequence())));
             answerIfDurable();
         }
     }
@@ -117,7 +122,7 @@ final class Following {
                 // A stalled leader sends nothing to write, and an unused disk would look fast.
                 seat.durability().saveVote(core.vote(), core.last().index());
             }
-            boolean busy = held != null || installing || compaction.logIsFull() || catchUp.hasJustRefused();
+            boolean busy = !held.isEmpty() || installing || compaction.logIsFull() || catchUp.hasJustRefused();
             Pulse pulse = new Pulse(
                     beat.term(),
                     beat.awaitedSequence(),
@@ -149,15 +154,18 @@ final class Following {
     }
 
     void answerIfDurable() {
-        if (held == null) {
-            return;
-        }
         // Only a later leader can replace entries, so within a term the index still names the same one.
-        if (held.accepted().term() != core.term()) {
-            held = null;
-        } else if (held.accepted().index() <= seat.durability().durableIndex() && !catchUp.wantsNoMore()) {
-            seat.send(held.leader(), held.accepted());
-            held = null;
+        if (!held.isEmpty() && held.element().accepted().term() != core.term()) {
+            held.clear();
+        }
+        HeldAnswer latest = null;
+        while (!held.isEmpty()
+                && held.element().accepted().index() <= seat.durability().durableIndex()
+                && !catchUp.wantsNoMore()) {
+            latest = held.remove();
+        }
+        if (latest != null) {
+            seat.send(latest.leader(), latest.accepted());
         }
     }
 

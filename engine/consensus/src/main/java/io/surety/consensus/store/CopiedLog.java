@@ -20,7 +20,7 @@ public record CopiedLog(Position last, byte @Nullable [] state, SortedMap<Long, 
     /** By group. */
     public static Map<String, CopiedLog> readAll(Disk disk) {
         Map<String, StoredGroup> groups = SnapshotFiles.readAll(disk);
-        SegmentFiles segments = new SegmentFiles(disk, 0);
+        SegmentFiles segments = new SegmentFiles(disk);
         for (long segment : segments.list()) {
             var _ = segments.replay(segment, record -> WriteAheadLog.replayInto(groups, record));
         }

@@ -4,27 +4,26 @@ import io.surety.consensus.model.Entry;
 import io.surety.consensus.model.Vote;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
-import io.surety.platform.TypicalDelay;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The votes and entries of all a node's groups. One forced write is under way at a time, and the next takes everything
- * that was added meanwhile. Called on the main loop, and never blocks it.
+ * The votes and entries of all a node's groups. A forced write takes everything that was added since the last, and as a
+ * rule waits for that to end. Called on the main loop, and never blocks it.
  */
 public final class WriteAheadLog {
     /** A group is asked for a snapshot when it alone keeps a segment this many behind the newest. */
     private static final int MAX_SEGMENT_AGE = 16;
-
-    private static final int SLOW_WRITE_MEMORY_MS = 1000;
-    private static final int PADDINGS_PER_SEGMENT = 64;
-    private static final int VOTE_BYTES = 16;
 
     /** Senders' batches come in bursts, by way of several leaders. The first waits so long for the rest, unless hurried. */
     private static final int LINGER_MS = 2;
@@ -32,43 +31,62 @@ public final class WriteAheadLog {
     /** A write that follows the last more closely starts no burst, and its sender may be waiting for each reply in turn. */
     private static final int LEAST_GAP_MS = 10;
 
+    /** On a disk that is this slow, a hurried write does not wait for those before it. */
+    private static final int OVERLAP_FROM_MS = 8;
+
     private final Platform platform;
-    private final SegmentFiles files;
+    private final LogWriter writer;
+    private final NextSegments next;
     private final long segmentBytes;
+
+    /** The last few that have records. Numbers do not tell a segment's age, since spare files take some. */
+    private final Deque<Long> newest = new ArrayDeque<>();
+
+    /** Stored segments that cannot be used again, since their first frames would still count. */
+    private final Set<Long> unstamped = new HashSet<>();
+
     /** For each segment, the last index of each group that has entries there that no snapshot covers. */
     private final NavigableMap<Long, Map<String, Long>> needed = new TreeMap<>();
     /** Repeated at the start of every segment, so that no vote keeps an old one. */
     private final Map<String, Vote> votes = new TreeMap<>();
 
-    private final TypicalDelay typical = new TypicalDelay();
     private List<LogRecord> queued = new ArrayList<>();
     private List<Runnable> waiting = new ArrayList<>();
-    private long segment;
-    private long bytesInSegment;
-    private boolean writing = true;
-    private Loop.@Nullable Timer linger;
+    private long queuedSinceMs;
+    private boolean hurried;
     private long hurriedUntilMs = Long.MIN_VALUE;
-    private long writeStartedMs;
-    private long lastWriteEndedMs;
-    private long lastWriteMs;
+    private Loop.@Nullable Timer delay;
+    private boolean writeQueued;
+    private long segment;
+    private boolean replayIsDurable;
+
+    /** Each run starts a new segment, so that it never writes after a torn tail. */
+    private boolean begun;
 
     /** Replays the log into {@code groups}, which holds their snapshots. */
     public WriteAheadLog(Platform platform, long segmentBytes, Map<String, StoredGroup> groups) {
         this.platform = platform;
-        this.files = new SegmentFiles(platform.disk(), (int) (segmentBytes / PADDINGS_PER_SEGMENT));
         this.segmentBytes = segmentBytes;
+        SegmentFiles files = new SegmentFiles(platform.disk());
         List<CompletableFuture<Void>> forced = new ArrayList<>();
         for (long stored : files.list()) {
             segment = stored;
             needed.put(segment, new HashMap<>());
-            forced.add(files.replay(segment, record -> replay(record, groups)));
+            SegmentFiles.Replayed replayed = files.replay(segment, record -> replay(record, groups));
+            forced.add(replayed.durable());
+            if (!replayed.reusable()) {
+                unstamped.add(stored);
+            }
         }
         groups.forEach((name, group) -> release(name, group.snapshotIndex()));
-        // Each run starts a new segment, so that it never writes after a torn tail.
-        bytesInSegment = segmentBytes;
-        writeStartedMs = platform.clock().monotonicMs();
-        platform.mainLoop()
-                .when(CompletableFuture.allOf(forced.toArray(CompletableFuture<?>[]::new)), _ -> writeNext());
+        writer = new LogWriter(platform, files);
+        Loop mainLoop = platform.mainLoop();
+        next = new NextSegments(
+                files, mainLoop, platform.logLoop(LogWriter.MOST_WRITES), MAX_SEGMENT_AGE, segment, this::writeIfDue);
+        mainLoop.when(CompletableFuture.allOf(forced.toArray(CompletableFuture<?>[]::new)), _ -> {
+            replayIsDurable = true;
+            writeIfDue();
+        });
     }
 
     private void replay(LogRecord record, Map<String, StoredGroup> groups) {
@@ -105,13 +123,17 @@ public final class WriteAheadLog {
         add(new LogRecord.Deleted(group));
     }
 
-    /** Ends any lingering of what has been added. */
+    /** Says that a result waits for what has been added. */
     public void hurry() {
-        if (linger != null) {
-            linger.cancel();
-            linger = null;
-            platform.mainLoop().execute(this::writeNext);
+        if (!hurried && !queued.isEmpty()) {
+            hurried = true;
+            writeSoon();
         }
+    }
+
+    /** While true, no file is kept to be used again. */
+    public void setDiskLow(boolean low) {
+        next.setDiskLow(low);
     }
 
     public void hurryFor(long durationMs) {
@@ -135,7 +157,7 @@ public final class WriteAheadLog {
     }
 
     public boolean keepsOldSegment(String group) {
-        return keepsSegmentBefore(segment - MAX_SEGMENT_AGE, group);
+        return newest.size() > MAX_SEGMENT_AGE && keepsSegmentBefore(newest.getFirst(), group);
     }
 
     /** Whether a group keeps any segment but the one that is being written. */
@@ -147,44 +169,45 @@ public final class WriteAheadLog {
         return needed.headMap(newer).values().stream().anyMatch(groups -> groups.containsKey(group));
     }
 
-    /** How long the write that is under way has taken. */
+    /** How long the oldest record that is not yet durable has waited for the disk. */
     public long stalledMs() {
-        return writing ? platform.clock().monotonicMs() - writeStartedMs : 0;
+        return begun || queued.isEmpty()
+                ? writer.longestWaitMs()
+                : platform.clock().monotonicMs() - queuedSinceMs;
     }
 
     /** How long a write can be expected to take, going by the current one and a recent one. */
     public long latencyMs() {
-        boolean recent = platform.clock().monotonicMs() - lastWriteEndedMs < SLOW_WRITE_MEMORY_MS;
-        return Math.max(stalledMs(), recent ? lastWriteMs : 0);
+        return Math.max(stalledMs(), writer.recentMs());
     }
 
     public long typicalLatencyMs() {
-        return typical.ms();
+        return writer.typicalMs();
     }
 
     private void add(LogRecord record) {
         queued.add(record);
-        if (!writing) {
-            writing = true;
-            writeStartedMs = platform.clock().monotonicMs();
-            if (writeStartedMs - lastWriteEndedMs >= LEAST_GAP_MS && writeStartedMs >= hurriedUntilMs) {
-                linger = platform.mainLoop().schedule(LINGER_MS, this::writeNext);
+        if (queued.size() == 1 && writer.writesUnderWay() == 0) {
+            queuedSinceMs = platform.clock().monotonicMs();
+            if (writer.sinceLastMs() >= LEAST_GAP_MS && queuedSinceMs >= hurriedUntilMs) {
+                writeAfter(LINGER_MS);
             } else {
-                platform.mainLoop().execute(this::writeNext);
+                writeSoon();
             }
         }
     }
 
     private void track(LogRecord record) {
+        if (newest.isEmpty() || newest.getLast() != segment) {
+            newest.add(segment);
+            if (newest.size() > MAX_SEGMENT_AGE + 1) {
+                newest.remove();
+            }
+        }
         switch (record) {
-            case LogRecord.Appended(String group, int _, Entry entry) -> {
+            case LogRecord.Appended(String group, int _, Entry entry) ->
                 needed.lastEntry().getValue().put(group, entry.index());
-                bytesInSegment += entry.sizeBytes();
-            }
-            case LogRecord.Voted(String group, Vote vote) -> {
-                votes.put(group, vote);
-                bytesInSegment += group.length() + VOTE_BYTES;
-            }
+            case LogRecord.Voted(String group, Vote vote) -> votes.put(group, vote);
             case LogRecord.Deleted(String group) -> {
                 votes.remove(group);
                 release(group, Long.MAX_VALUE);
@@ -192,41 +215,84 @@ public final class WriteAheadLog {
         }
     }
 
-    private void writeNext() {
-        linger = null;
-        writing = !queued.isEmpty();
-        if (!writing) {
+    /** The rest of this turn of the main loop may add more. */
+    private void writeSoon() {
+        if (!writeQueued) {
+            writeQueued = true;
+            platform.mainLoop().execute(() -> {
+                writeQueued = false;
+                writeIfDue();
+            });
+        }
+    }
+
+    private void writeAfter(long delayMs) {
+        delay = platform.mainLoop().schedule(delayMs, this::writeIfDue);
+    }
+
+    private void writeIfDue() {
+        if (delay != null) {
+            delay.cancel();
+            delay = null;
+        }
+        if (queued.isEmpty() || !replayIsDurable || !(begun || next.prepare())) {
             return;
         }
+        if (writer.writesUnderWay() == 0) {
+            write();
+        } else if (mayOverlap()) {
+            // Evenly spaced, the writers are never all taken.
+            long leftMs = Math.ceilDiv(writer.typicalMs(), LogWriter.MOST_WRITES) - writer.shortestWaitMs();
+            if (leftMs > 0) {
+                writeAfter(leftMs);
+            } else {
+                write();
+            }
+        }
+    }
+
+    /** A new segment begins only between writes, so one that is far too long lets them end. */
+    private boolean mayOverlap() {
+        return hurried
+                && writer.typicalMs() >= OVERLAP_FROM_MS
+                && writer.writesUnderWay() < LogWriter.MOST_WRITES
+                && writer.bytesInSegment() < 2 * segmentBytes;
+    }
+
+    private void write() {
         List<LogRecord> records = queued;
         List<Runnable> tasks = waiting;
         queued = new ArrayList<>();
         waiting = new ArrayList<>();
-        if (bytesInSegment >= segmentBytes) {
-            needed.put(++segment, new HashMap<>());
-            bytesInSegment = 0;
+        hurried = false;
+        boolean nextIsReady = (!begun || writer.bytesInSegment() >= segmentBytes / 2) && next.prepare();
+        if (nextIsReady && writer.writesUnderWay() == 0 && (!begun || writer.bytesInSegment() >= segmentBytes)) {
+            begun = true;
+            segment = next.take();
+            needed.put(segment, new HashMap<>());
+            writer.begin(segment);
             votes.forEach((group, vote) -> records.addFirst(new LogRecord.Voted(group, vote)));
         }
         records.forEach(this::track);
-        writeStartedMs = platform.clock().monotonicMs();
-        long target = segment;
-        platform.logLoop().execute(() -> platform.mainLoop().when(files.write(target, records), _ -> written(tasks)));
+        writer.write(records, () -> written(tasks));
     }
 
     private void written(List<Runnable> tasks) {
-        lastWriteEndedMs = platform.clock().monotonicMs();
-        lastWriteMs = lastWriteEndedMs - writeStartedMs;
-        typical.add(lastWriteMs);
-        needed.headMap(segment).entrySet().removeIf(old -> {
-            if (!old.getValue().isEmpty()) {
-                return false;
-            }
-            long unneeded = old.getKey();
-            // Deleting a large file can take a while, and the log loop must not wait for it.
-            platform.workerLoop(0).execute(() -> files.delete(unneeded));
-            return true;
-        });
-        writeNext();
+        // A record that frees a segment, such as a deletion, may be in a write that is still under way.
+        if (writer.writesUnderWay() == 0) {
+            retireUnneeded();
+        }
+        writeIfDue();
         tasks.forEach(Runnable::run);
+    }
+
+    private void retireUnneeded() {
+        needed.headMap(segment).entrySet().removeIf(old -> {
+            boolean unneeded = old.getValue().isEmpty();
+            if (unneeded) {
+                next.retire(old.getKey(), !unstamped.remove(old.getKey()));
+            }
+            return unneeded;
+        });
     }
 }
