@@ -12,15 +12,25 @@ public interface Network {
         BULK
     }
 
+    /** Takes a message, which is the start of an array. The array is used again, so it must copy what it keeps. */
+    interface Receiver {
+        void accept(byte[] bytes, int length);
+    }
+
     /**
-     * Sends from the main loop, without blocking. Drops the message if the peer's bounded queue is full.
+     * Sends a copy of the start of an array, from the main loop and without blocking. Drops the message if the peer's
+     * bounded queue is full.
      *
      * @param address the peer's host:port
      */
-    void send(String address, Lane lane, byte[] message);
+    void send(String address, Lane lane, byte[] bytes, int length);
+
+    default void send(String address, Lane lane, byte[] message) {
+        send(address, lane, message, message.length);
+    }
 
     /** Starts delivering messages, on the main loop. */
-    void listen(Consumer<byte[]> receiver);
+    void listen(Receiver receiver);
 
     /** Asks to hear, on the main loop, of an address where nothing listens any more. A hint, which may never come. */
     default void onRefused(Consumer<String> listener) {}

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** Times the tasks of each node's loops in real CPU, which the simulation gives no cost, and counts them. */
 final class CpuMeter {
@@ -35,13 +34,14 @@ final class CpuMeter {
         Map<Loop, Loop> workers = new HashMap<>();
         Network network = new Network() {
             @Override
-            public void send(String address, Lane lane, byte[] message) {
-                platform.network().send(address, lane, message);
+            public void send(String address, Lane lane, byte[] bytes, int length) {
+                platform.network().send(address, lane, bytes, length);
             }
 
             @Override
-            public void listen(Consumer<byte[]> receiver) {
-                platform.network().listen(message -> time(node + " main", () -> receiver.accept(message)));
+            public void listen(Receiver receiver) {
+                platform.network()
+                        .listen((bytes, length) -> time(node + " main", () -> receiver.accept(bytes, length)));
             }
         };
         return (Platform) Proxy.newProxyInstance(

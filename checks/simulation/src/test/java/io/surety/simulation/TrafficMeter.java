@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Counts what each node sends and receives, by cause. A reply counts under its request's method. */
@@ -45,7 +44,8 @@ final class TrafficMeter {
     Platform watch(int node, Platform platform) {
         Network counted = new Network() {
             @Override
-            public void send(String address, Lane lane, byte[] message) {
+            public void send(String address, Lane lane, byte[] bytes, int length) {
+                byte[] message = Arrays.copyOf(bytes, length);
                 int to = nodeByAddress.getOrDefault(address, node);
                 long nowMs = platform.clock().monotonicMs();
                 Long usedAtMs = usedAtMsByLink.put(node * addresses.size() + to, nowMs);
@@ -58,7 +58,7 @@ final class TrafficMeter {
             }
 
             @Override
-            public void listen(Consumer<byte[]> receiver) {
+            public void listen(Receiver receiver) {
                 platform.network().listen(receiver);
             }
         };

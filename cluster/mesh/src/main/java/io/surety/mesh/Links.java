@@ -26,8 +26,7 @@ public record Links(
         Consensus consensus = new Consensus(
                 platform,
                 peers.self(),
-                (node, lane, message) -> messenger.send(
-                        node, lane, Messenger.Kind.CONSENSUS, out -> out.putRaw(message.reserve(0), 0, message.size())),
+                (node, lane, body) -> messenger.send(node, lane, Messenger.Kind.CONSENSUS, body),
                 fileSizes.logSegmentBytes(),
                 fileSizes.snapshotAfterBytes());
         messenger.handle(Messenger.Kind.CONSENSUS, consensus::receive);

@@ -33,6 +33,7 @@ public final class Messenger {
     private static final int WIRE_VERSION = 7;
 
     private static final long VERSION_WARNING_GAP_MS = 10_000;
+    private static final int LARGEST_KEPT_BYTES = 3 << 20;
 
     /** Who handles a message. */
     public enum Kind {
@@ -50,7 +51,7 @@ public final class Messenger {
         PROMISE
     }
 
-    /** Takes the messages of one kind. */
+    /** Takes the messages of one kind. It must copy any bytes that it keeps. */
     public interface Handler {
         void handle(String from, ByteReader message);
     }
@@ -63,6 +64,7 @@ public final class Messenger {
     private final Generation generation;
     private final Holders holders;
     private @Nullable Identity identity;
+    private @Nullable ByteWriter outgoing;
     private Consumer<String> onInvitation = _ -> {};
     private Consumer<String> onContest = _ -> {};
     private Consumer<String> onLeftBehind = _ -> {};
@@ -176,7 +178,10 @@ public final class Messenger {
     }
 
     void sendTo(String address, String node, Network.Lane lane, Kind kind, Consumer<ByteWriter> body) {
-        ByteWriter out = new ByteWriter(128).putByte(WIRE_VERSION);
+        ByteWriter out = outgoing == null ? new ByteWriter() : outgoing;
+        outgoing = null;
+        out.resize(0);
+        out.putByte(WIRE_VERSION);
         new Envelope(
                         kind,
                         identity == null ? 0 : identity.clusterId(),
@@ -195,12 +200,13 @@ public final class Messenger {
             throw new SuretyException(
                     ErrorCode.TOO_LARGE, "a message of " + out.size() + " bytes is too large to send to " + node);
         }
-        network.send(address, lane, out.finish());
+        network.send(address, lane, out.reserve(0), out.size());
+        outgoing = out.size() <= LARGEST_KEPT_BYTES ? out : null;
     }
 
-    private void receive(byte[] message) {
+    private void receive(byte[] bytes, int length) {
         try {
-            dispatch(new ByteReader(message));
+            dispatch(new ByteReader(bytes, 0, length));
         } catch (MalformedBytesException e) {
             // Losing a message is always safe.
             LOG.warn("dropped a malformed message from another node", e);
@@ -267,7 +273,8 @@ public final class Messenger {
         if (envelope.kind() != Kind.CONSENSUS || !mayBeControl || holders.store(envelope.from())) {
             deliver(envelope, body);
         } else {
-            generations.afterWrite(() -> admit(envelope, body));
+            ByteReader kept = new ByteReader(body.getRaw(body.remaining()));
+            generations.afterWrite(() -> admit(envelope, kept));
         }
     }
 

@@ -2,6 +2,7 @@ package io.surety.consensus;
 
 import io.surety.consensus.model.Members;
 import io.surety.consensus.model.Position;
+import io.surety.consensus.raft.Pages;
 import io.surety.consensus.replica.HandOffs;
 import io.surety.consensus.replica.Host;
 import io.surety.consensus.replica.LargeSteps;
@@ -14,6 +15,7 @@ import io.surety.consensus.replica.Ticker;
 import io.surety.consensus.store.SnapshotFiles;
 import io.surety.consensus.store.StoredGroup;
 import io.surety.consensus.store.WriteAheadLog;
+import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
@@ -39,6 +41,9 @@ public final class Consensus {
     public static final long SEGMENT_BYTES = 16 << 20;
     public static final long SNAPSHOT_AFTER_BYTES = 8 << 20;
 
+    /** About a minute, which is longer than a busy group takes between snapshots. */
+    private static final int TICKS_TO_USE_A_PAGE = 1_500;
+
     /** Carries messages to another node's {@link #receive}, with the guarantees of {@link Network}. */
     public interface Transport extends Mail.Carrier {}
 
@@ -47,6 +52,7 @@ public final class Consensus {
     private final Map<String, StoredGroup> unopened;
     private final Map<String, Replica<?>> replicas = new LinkedHashMap<>();
     private Host host;
+    private long ticks;
     private Set<String> lost = Set.of();
     private Predicate<String> isRunning = _ -> false;
     private boolean mayLead = true;
@@ -80,6 +86,7 @@ public final class Consensus {
                 new Resignations(),
                 new HandOffs(),
                 new WriteAheadLog(platform, segmentBytes, unopened),
+                new Pages(),
                 snapshots,
                 new SnapshotTurns(platform.heapBytes()),
                 new LargeSteps(),
@@ -247,8 +254,19 @@ public final class Consensus {
         List.copyOf(replicas.values()).forEach(Replica::tick);
         host.mail().tick();
         host.handOffs().flush();
+        trimPages();
         if (replicas.isEmpty()) {
             host.ticker().stop();
+        }
+    }
+
+    /** Spare pages take the place of garbage, so they are not charged. They go first when the heap runs short. */
+    private void trimPages() {
+        HeapBudget heap = host.platform().heap();
+        boolean roomy = heap.usedBytes() < heap.limitBytes() / 4 * 3 && !replicas.isEmpty();
+        host.pages().keepAtMost(roomy ? host.platform().heapBytes() / 32 : 0);
+        if (++ticks % TICKS_TO_USE_A_PAGE == 0) {
+            host.pages().dropUnused();
         }
     }
 

@@ -65,20 +65,14 @@ final class ReplicationBenchmark {
                 new HostPlatform(directory, new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
         return CompletableFuture.supplyAsync(
                         () -> {
-                            Consensus consensus = new Consensus(
-                                    platform,
-                                    self,
-                                    (to, lane, message) -> platform.network()
-                                            .send(
-                                                    to,
-                                                    lane,
-                                                    new ByteWriter(message.size() + 64)
-                                                            .putString(self)
-                                                            .putBytes(message.toBytes())
-                                                            .toBytes()));
-                            platform.network().listen(bytes -> {
-                                ByteReader in = new ByteReader(bytes);
-                                consensus.receive(in.getString(), new ByteReader(in.getBytes()));
+                            Consensus consensus = new Consensus(platform, self, (to, lane, message) -> {
+                                ByteWriter out = new ByteWriter().putString(self);
+                                message.accept(out);
+                                platform.network().send(to, lane, out.toBytes());
+                            });
+                            platform.network().listen((bytes, length) -> {
+                                ByteReader in = new ByteReader(bytes, 0, length);
+                                consensus.receive(in.getString(), in);
                             });
                             List<Group<Long>> groups = new ArrayList<>();
                             for (int i = 0; i < groupCount; i++) {

@@ -128,24 +128,21 @@ final class TestCluster {
         Consensus consensus = new Consensus(
                 platform,
                 id,
-                (to, lane, message) -> platform.network()
-                        .send(
-                                to,
-                                lane,
-                                new ByteWriter()
-                                        .putString(id)
-                                        .putBytes(message.toBytes())
-                                        .toBytes()),
+                (to, lane, message) -> {
+                    ByteWriter out = new ByteWriter().putString(id);
+                    message.accept(out);
+                    platform.network().send(to, lane, out.toBytes());
+                },
                 segmentBytes,
                 snapshotAfterBytes);
-        platform.network().listen(bytes -> {
-            ByteReader in = new ByteReader(bytes);
+        platform.network().listen((bytes, length) -> {
+            ByteReader in = new ByteReader(bytes, 0, length);
             String from = in.getString();
-            byte[] envelope = in.getBytes();
-            Mail.open(new ByteReader(envelope))
+            int start = in.skip(0);
+            Mail.open(new ByteReader(bytes, start, length - start))
                     .letters()
                     .forEach(letter -> letters.merge(letter.message().getClass(), 1, Integer::sum));
-            consensus.receive(from, new ByteReader(envelope));
+            consensus.receive(from, in);
         });
         long generation = ++starts;
         consensus.setGenerations(() -> generation, (_, _) -> {});

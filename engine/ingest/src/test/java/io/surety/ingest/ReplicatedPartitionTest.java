@@ -218,18 +218,15 @@ class ReplicatedPartitionTest {
 
         private void start(String node, boolean brandNew) {
             Platform platform = sim.machine(node).boot();
-            Consensus.Transport transport = (to, lane, message) -> platform.network()
-                    .send(
-                            to,
-                            lane,
-                            new ByteWriter()
-                                    .putString(node)
-                                    .putBytes(message.toBytes())
-                                    .toBytes());
+            Consensus.Transport transport = (to, lane, message) -> {
+                ByteWriter out = new ByteWriter().putString(node);
+                message.accept(out);
+                platform.network().send(to, lane, out.toBytes());
+            };
             Consensus consensus = new Consensus(platform, node, transport, 4 << 10, 4 << 10);
-            platform.network().listen(bytes -> {
-                ByteReader in = new ByteReader(bytes);
-                consensus.receive(in.getString(), new ByteReader(in.getBytes()));
+            platform.network().listen((bytes, length) -> {
+                ByteReader in = new ByteReader(bytes, 0, length);
+                consensus.receive(in.getString(), in);
             });
             Loop loop = platform.workerLoop(0);
             SlideLog log = SlideLog.open(platform.disk(), "blocks", loop);

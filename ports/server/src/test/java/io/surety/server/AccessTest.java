@@ -39,6 +39,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -421,7 +422,7 @@ class AccessTest {
                 HostPlatform peer = platform("peer", 0, member);
                 HostPlatform stranger = platform("stranger", 0, trustingStranger);
                 HostPlatform plain = platform("plain", 0, null)) {
-            node.network().listen(heard::add);
+            node.network().listen((bytes, length) -> heard.add(Arrays.copyOf(bytes, length)));
             for (int round = 1; round <= 20; round++) {
                 byte[] message = new byte[round * 50_000];
                 for (HostPlatform sender : List.of(stranger, plain, peer)) {

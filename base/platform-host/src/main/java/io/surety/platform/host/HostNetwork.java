@@ -1,13 +1,10 @@
 package io.surety.platform.host;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.surety.platform.Network;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -26,7 +23,8 @@ final class HostNetwork implements Network {
     private final @Nullable PeerTls tls;
     private final ChannelHandler closeOnFailure;
     private final Map<Route, PeerConnection> connections = new HashMap<>();
-    private volatile Consumer<byte[]> receiver = unheard -> {};
+    private final Frames frames = new Frames();
+    private volatile Receiver receiver = (_, _) -> {};
     private volatile Consumer<String> refusedListener = unheard -> {};
 
     HostNetwork(
@@ -50,7 +48,7 @@ final class HostNetwork implements Network {
                         if (tls != null) {
                             channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc(), slowCalls));
                         }
-                        channel.pipeline().addLast(Frames.newSplitter(), new Delivery(), closeOnFailure);
+                        channel.pipeline().addLast(frames.new Reader(HostNetwork.this::deliver), closeOnFailure);
                     }
                 })
                 .bind(address)
@@ -64,16 +62,16 @@ final class HostNetwork implements Network {
     }
 
     @Override
-    public void send(String address, Lane lane, byte[] message) {
+    public void send(String address, Lane lane, byte[] bytes, int length) {
         if (!eventLoop.inEventLoop()) {
             throw new IllegalStateException("messages must be sent from the main loop");
         }
-        if (message.length > MAX_MESSAGE_BYTES) {
-            throw new IllegalArgumentException("a message of " + message.length + " bytes is over the limit");
+        if (length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("a message of " + length + " bytes is over the limit");
         }
         connections
                 .computeIfAbsent(new Route(address, lane), this::newConnection)
-                .send(message);
+                .send(bytes, length);
     }
 
     private PeerConnection newConnection(Route route) {
@@ -94,15 +92,11 @@ final class HostNetwork implements Network {
     }
 
     @Override
-    public void listen(Consumer<byte[]> receiver) {
+    public void listen(Receiver receiver) {
         this.receiver = receiver;
     }
 
-    private final class Delivery extends SimpleChannelInboundHandler<ByteBuf> {
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-            byte[] message = Frames.decode(frame);
-            mainLoop.runNow(() -> receiver.accept(message));
-        }
+    private void deliver(byte[] bytes, int length) {
+        mainLoop.runNow(() -> receiver.accept(bytes, length));
     }
 }

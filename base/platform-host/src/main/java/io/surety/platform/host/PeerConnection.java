@@ -21,6 +21,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -107,22 +108,22 @@ final class PeerConnection {
         }
     }
 
-    void send(byte[] message) {
+    void send(byte[] bytes, int length) {
         if (channel != null && channel.isActive()) {
-            write(channel, message);
+            write(channel, bytes, length);
         } else if (waitingBytes < MAX_QUEUED_BYTES) {
             // An attempt to connect is under way exactly while messages are waiting.
             if (waiting.isEmpty()) {
                 loop.schedule(unreachable ? RETRY_MS : 0, this::connect);
             }
-            waiting.add(message);
-            waitingBytes += QUEUE_ENTRY_BYTES + message.length;
+            waiting.add(Arrays.copyOf(bytes, length));
+            waitingBytes += QUEUE_ENTRY_BYTES + length;
         }
     }
 
-    private static void write(Channel channel, byte[] message) {
+    private static void write(Channel channel, byte[] bytes, int length) {
         if (channel.isWritable()) {
-            var unused = channel.writeAndFlush(Frames.encode(channel.alloc(), message), channel.voidPromise());
+            var unused = channel.writeAndFlush(Frames.encode(channel.alloc(), bytes, length), channel.voidPromise());
         }
     }
 
@@ -173,7 +174,7 @@ final class PeerConnection {
         }
         unreachable = false;
         channel = fresh;
-        waiting.forEach(message -> write(fresh, message));
+        waiting.forEach(message -> write(fresh, message, message.length));
         clearWaiting();
     }
 

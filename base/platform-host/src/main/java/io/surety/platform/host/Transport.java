@@ -2,6 +2,7 @@ package io.surety.platform.host;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -23,6 +24,11 @@ final class Transport {
 
     private static final int KEEPALIVE_IDLE_SECONDS = 30;
 
+    /** Small messages alternate with entries, each of which would take several reads if the buffer shrank to fit them. */
+    private static final int USUAL_READ_BYTES = 32 << 10;
+
+    private static final int MOST_READ_BYTES = 256 << 10;
+
     private Transport() {}
 
     static EventLoop newEventLoop(ThreadFactory threads) {
@@ -40,6 +46,9 @@ final class Transport {
         ServerBootstrap server = new ServerBootstrap()
                 .group(loop)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(USUAL_READ_BYTES, USUAL_READ_BYTES, MOST_READ_BYTES))
                 .childOption(ChannelOption.SO_KEEPALIVE, true);
         return Epoll.isAvailable()
                 ? server.channel(EpollServerSocketChannel.class)

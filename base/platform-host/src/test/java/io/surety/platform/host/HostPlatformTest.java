@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Network.Lane;
@@ -14,6 +16,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -51,7 +54,7 @@ class HostPlatformTest {
     private HostPlatform start(String name, int peerPort) {
         HostPlatform platform =
                 new HostPlatform(directory.resolve(name), new InetSocketAddress(LOOPBACK, peerPort), null, halts::add);
-        platform.network().listen(received::add);
+        platform.network().listen((bytes, length) -> received.add(Arrays.copyOf(bytes, length)));
         platforms.add(platform);
         return platform;
     }
@@ -74,6 +77,25 @@ class HostPlatformTest {
             new Random(size).nextBytes(message);
             send(Lane.BULK, message);
             assertThat(received.take()).isEqualTo(message);
+        }
+    }
+
+    @Test
+    void messagesThatComeInPiecesOnTwoConnectionsStayApart() throws IOException, InterruptedException {
+        byte[][] messages = {{1, 2, 3, 4, 5}, {6, 7, 8, 9, 10}};
+        try (Socket first = new Socket(LOOPBACK, port);
+                Socket second = new Socket(LOOPBACK, port)) {
+            List<Socket> sockets = List.of(first, second);
+            for (int at = 0; at < 14; at++) {
+                for (int which = 0; which < 2; which++) {
+                    ByteBuf frame = Frames.encode(UnpooledByteBufAllocator.DEFAULT, messages[which], 5);
+                    sockets.get(which).setTcpNoDelay(true);
+                    sockets.get(which).getOutputStream().write(frame.getByte(at));
+                    frame.release();
+                    Thread.sleep(2);
+                }
+            }
+            assertThat(List.of(received.take(), received.take())).containsExactlyInAnyOrder(messages);
         }
     }
 
@@ -132,7 +154,7 @@ class HostPlatformTest {
             loop.schedule(1, throwing);
             assertThat(halts.take()).isSameAs(failure);
         }
-        receiver.network().listen(message -> throwing.run());
+        receiver.network().listen((_, _) -> throwing.run());
         send(Lane.URGENT, new byte[0]);
         assertThat(halts.take()).isSameAs(failure);
     }

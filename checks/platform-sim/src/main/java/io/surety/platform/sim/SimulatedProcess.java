@@ -8,15 +8,17 @@ import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import io.surety.platform.StateWatcher;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a node's process. Once it is dead, none of its tasks run and nothing that it does has an effect. */
 final class SimulatedProcess implements Platform, Clock, Cpu, Network {
+    private static final byte POISON = (byte) 0xA5;
+
     private static final int MAIN_LOOP = 0;
     private static final int LOG_LOOP = 1;
     private static final int DISK_COMPLETIONS = 2;
@@ -37,7 +39,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     private long computedUs;
     private @Nullable Throwable haltCause;
     private @Nullable SimulatedLoop running;
-    private @Nullable Consumer<byte[]> receiver;
+    private @Nullable Receiver receiver;
 
     SimulatedProcess(
             SimulatedMachine machine,
@@ -92,9 +94,15 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     }
 
     void deliver(byte[] message) {
-        Consumer<byte[]> target = receiver;
+        Receiver target = receiver;
         if (target != null) {
-            mainLoop().execute(() -> target.accept(message));
+            mainLoop().execute(() -> {
+                // A real node uses the array again, so whoever keeps it, or reads past its end, must find rubbish.
+                byte[] bytes = Arrays.copyOf(message, message.length + 1);
+                bytes[message.length] = POISON;
+                target.accept(bytes, message.length);
+                Arrays.fill(bytes, POISON);
+            });
         }
     }
 
@@ -215,20 +223,20 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     }
 
     @Override
-    public void send(String address, Lane lane, byte[] message) {
+    public void send(String address, Lane lane, byte[] bytes, int length) {
         if (running != null && running != loops.get(MAIN_LOOP)) {
             throw new IllegalStateException("messages must be sent from the main loop");
         }
-        if (message.length > MAX_MESSAGE_BYTES) {
-            throw new IllegalArgumentException("a message of " + message.length + " bytes is over the limit");
+        if (length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("a message of " + length + " bytes is over the limit");
         }
         if (alive) {
-            network.send(machine, address, lane, message);
+            network.send(machine, address, lane, Arrays.copyOf(bytes, length));
         }
     }
 
     @Override
-    public void listen(Consumer<byte[]> receiver) {
+    public void listen(Receiver receiver) {
         this.receiver = receiver;
     }
 }

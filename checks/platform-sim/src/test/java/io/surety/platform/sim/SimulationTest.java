@@ -29,7 +29,8 @@ class SimulationTest {
         for (int i = 0; i < 3; i++) {
             Platform node = world.machine("n" + i).boot();
             node.network()
-                    .listen(message -> node.network().send("n" + node.random().nextInt(3), Lane.URGENT, message));
+                    .listen((message, length) ->
+                            node.network().send("n" + node.random().nextInt(3), Lane.URGENT, message, length));
             node.mainLoop().execute(() -> node.network().send("n0", Lane.BULK, new byte[] {1}));
         }
         world.runFor(500);
@@ -38,7 +39,7 @@ class SimulationTest {
 
     @Test
     void aHealthyLaneKeepsOrderAndAFlakyOneDoesNot() {
-        b.network().listen(message -> seen.add(message[0] & 0xFF));
+        b.network().listen((message, _) -> seen.add(message[0] & 0xFF));
         sendAll();
         assertThat(seen).isEqualTo(IntStream.range(0, 250).boxed().toList());
         assertThat(simulation.machine("b").received().bytes()).isEqualTo(250);
@@ -58,8 +59,8 @@ class SimulationTest {
 
     @Test
     void aCutIsOneWay() {
-        a.network().listen(message -> seen.add(1));
-        b.network().listen(message -> seen.add(2));
+        a.network().listen((message, _) -> seen.add(1));
+        b.network().listen((message, _) -> seen.add(2));
         simulation.network().cut("a", "b");
         a.network().send("b", Lane.URGENT, new byte[0]);
         b.network().send("a", Lane.URGENT, new byte[0]);

@@ -38,11 +38,12 @@ public final class RaftCore {
             Vote vote,
             @Nullable Snapshot snapshot,
             List<Entry> entries,
+            Pages pages,
             RaftEvents events) {
         this.self = self;
         this.vote = vote;
         this.events = events;
-        log = new RaftLog(snapshot == null ? Position.START : snapshot.position(), entries);
+        log = new RaftLog(snapshot == null ? Position.START : snapshot.position(), entries, pages);
         commitIndex = log.trimmedIndex();
         committedMembers = snapshot == null ? founders : snapshot.members();
         members = membersThrough(log.last().index());
@@ -278,6 +279,7 @@ public final class RaftCore {
             if (entry.content() instanceof Members next) {
                 committedMembers = next;
             }
+            log.shelve(entry);
             events.committed(entry);
         }
     }

@@ -1,5 +1,6 @@
 package io.surety.consensus.replica;
 
+import io.surety.consensus.raft.Pages;
 import io.surety.consensus.store.SnapshotFiles;
 import io.surety.consensus.store.WriteAheadLog;
 import io.surety.platform.HeapBudget;
@@ -25,6 +26,7 @@ public record Host(
         Resignations resignations,
         HandOffs handOffs,
         WriteAheadLog log,
+        Pages pages,
         SnapshotFiles snapshots,
         SnapshotTurns snapshotTurns,
         LargeSteps largeSteps,
@@ -71,6 +73,7 @@ public record Host(
                 resignations,
                 handOffs,
                 newLog,
+                pages,
                 snapshots,
                 snapshotTurns,
                 largeSteps,

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Packs what all groups say to a node into one envelope, which leaves after this turn of the main loop. An envelope costs
@@ -21,11 +22,10 @@ import java.util.Objects;
 public final class Mail {
     private static final int FORMAT_VERSION = 3;
     private static final int FULL_ENVELOPE_BYTES = 256 << 10;
-    private static final int MAX_KEPT_BUFFER_BYTES = 4 << 20;
 
-    /** Takes a finished envelope, whose bytes it must copy. */
+    /** Has an envelope written at once, into a buffer of its own. */
     public interface Carrier {
-        void send(String node, Lane lane, ByteWriter envelope);
+        void send(String node, Lane lane, Consumer<ByteWriter> envelope);
     }
 
     public record Letter(String group, Message message) {}
@@ -70,7 +70,6 @@ public final class Mail {
     private final Map<String, Envelope> envelopes = new LinkedHashMap<>();
     private final Contacts contacts = new Contacts();
     private boolean flushQueued;
-    private ByteWriter buffer = new ByteWriter();
     private boolean quick;
     private long stallMs;
 
@@ -177,18 +176,15 @@ public final class Mail {
     }
 
     private void post(String node, Lane lane, Envelope envelope) {
-        buffer.resize(0);
-        // A bulk one may arrive long after later ones, so it promises nothing.
-        buffer.putByte(FORMAT_VERSION)
-                .putBoolean(quick && lane == Lane.URGENT)
-                .putBoolean(envelope.hasBeat)
-                .putVarint(stallMs);
-        for (Letter letter : envelope.letters) {
-            MessageCodec.write(letter.message, buffer.putString(letter.group));
-        }
-        carrier.send(node, lane, buffer);
-        if (buffer.size() > MAX_KEPT_BUFFER_BYTES) {
-            buffer = new ByteWriter();
-        }
+        carrier.send(node, lane, out -> {
+            // A bulk one may arrive long after later ones, so it promises nothing.
+            out.putByte(FORMAT_VERSION)
+                    .putBoolean(quick && lane == Lane.URGENT)
+                    .putBoolean(envelope.hasBeat)
+                    .putVarint(stallMs);
+            for (Letter letter : envelope.letters) {
+                MessageCodec.write(letter.message, out.putString(letter.group));
+            }
+        });
     }
 }

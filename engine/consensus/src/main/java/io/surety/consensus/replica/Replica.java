@@ -51,7 +51,8 @@ public final class Replica<R> implements Group<R> {
         StoredGroup stored = found == null ? StoredGroup.empty() : found;
         Snapshot snapshot = stored.snapshot();
         Members founders = Members.founders(List.copyOf(spec.founders()));
-        core = new RaftCore(host.self(), founders, stored.vote(), snapshot, stored.entries(), new Events());
+        core = new RaftCore(
+                host.self(), founders, stored.vote(), snapshot, stored.entries(), host.pages(), new Events());
         applier = new Applier<>(host, spec.name(), machine, machineLoop);
         seat = new Seat(spec.name(), host, core, new Durability(spec.name(), host.log(), this::advanced), applier);
         proposals = new Proposals<>(seat);
