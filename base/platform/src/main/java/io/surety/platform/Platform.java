@@ -4,7 +4,11 @@ import java.util.random.RandomGenerator;
 
 /** Everything that a node may touch outside its own memory. Core code reaches the world only through this. */
 public interface Platform {
-    int LOG_LOOPS = 9;
+    /** The disk loops below this number write the log. */
+    int LOG_WRITERS = 8;
+
+    int LOG_FILES_LOOP = LOG_WRITERS;
+    int SMALL_FILES_LOOP = LOG_FILES_LOOP + 1;
 
     Clock clock();
 
@@ -19,8 +23,8 @@ public interface Platform {
     /** One of a fixed set of loops for computing and file access. Equal numbers give the same loop. */
     Loop workerLoop(int number);
 
-    /** One of the write-ahead log's {@link #LOG_LOOPS} loops, which may each be blocked by the disk. Operators never delay them. */
-    Loop logLoop(int number);
+    /** One of the loops for forced writes that senders wait for. Each may be blocked by the disk, but never by an operator. */
+    Loop diskLoop(int number);
 
     /** A loop of its own for the control state and the roots, so that many tasks do not make the log's disk seem slow. */
     Loop controlLoop();

@@ -28,7 +28,7 @@ final class CpuMeter {
     Platform watch(String node, Platform platform) {
         Map<String, Loop> loopsByMethod = Map.of(
                 "mainLoop", timed(node + " main", platform.mainLoop()),
-                "logLoop", timed(node + " log", platform.logLoop(0)),
+                "diskLoop", timed(node + " log", platform.diskLoop(0)),
                 "controlLoop", timed(node + " control", platform.controlLoop()),
                 "controllerLoop", timed(node + " controller", platform.controllerLoop()));
         Map<Loop, Loop> workers = new HashMap<>();

@@ -241,7 +241,8 @@ class RecordTest {
                 .containsExactly(new TreeMap<>(Map.of("late", 10L * restarts)));
 
         // Its file keeps none of those runs once the record has them, and they count once.
-        assertThat(cluster.machine(node).disk().size("refusals")).isLessThan(40);
+        SimulatedDisk disk = cluster.machine(node).disk();
+        assertThat(Math.min(disk.size("refusals"), disk.size("refusals.twin"))).isLessThan(40);
         restartAllAfter(0);
         run(8_000);
         assertThat(sum(record(0, HOUR_END).streams().getFirst().counts())).isEqualTo(10L * restarts);

@@ -40,7 +40,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     private final Consumer<Throwable> halt;
     private final HostDisk disk;
     private final HostLoop mainLoop;
-    private final List<HostLoop> logLoops;
+    private final List<HostLoop> diskLoops;
     private final HostLoop controlLoop;
     private final HostLoop controllerLoop;
     private final List<HostLoop> workers;
@@ -63,7 +63,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
         this.disk = new HostDisk(dataDirectory, blockingCalls);
         EventLoop eventLoop = Transport.newEventLoop(threads("main"));
         this.mainLoop = new HostLoop(eventLoop, halt);
-        this.logLoops = loops("log", LOG_LOOPS);
+        this.diskLoops = loops("log", SMALL_FILES_LOOP + 1);
         this.controlLoop = new HostLoop(new DefaultEventExecutor(threads("control")), halt);
         this.controllerLoop = new HostLoop(new DefaultEventExecutor(threads("controller")), halt);
         this.workers = loopPerCore("worker", 0);
@@ -146,8 +146,8 @@ public final class HostPlatform implements Platform, AutoCloseable {
     }
 
     @Override
-    public Loop logLoop(int number) {
-        return logLoops.get(number);
+    public Loop diskLoop(int number) {
+        return diskLoops.get(number);
     }
 
     @Override
@@ -179,7 +179,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     @Override
     public void close() {
         mainLoop.stop();
-        logLoops.forEach(HostLoop::stop);
+        diskLoops.forEach(HostLoop::stop);
         controlLoop.stop();
         controllerLoop.stop();
         workers.forEach(HostLoop::stop);

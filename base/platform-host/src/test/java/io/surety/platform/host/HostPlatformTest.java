@@ -148,7 +148,7 @@ class HostPlatformTest {
         Runnable throwing = () -> {
             throw failure;
         };
-        for (Loop loop : List.of(sender.mainLoop(), sender.logLoop(0), sender.workerLoop(-3))) {
+        for (Loop loop : List.of(sender.mainLoop(), sender.diskLoop(0), sender.workerLoop(-3))) {
             loop.execute(throwing);
             assertThat(halts.take()).isSameAs(failure);
             loop.schedule(1, throwing);

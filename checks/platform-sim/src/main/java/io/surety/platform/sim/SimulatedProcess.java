@@ -208,7 +208,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     }
 
     @Override
-    public Loop logLoop(int number) {
+    public Loop diskLoop(int number) {
         return loops.get(LOG_LOOP);
     }
 

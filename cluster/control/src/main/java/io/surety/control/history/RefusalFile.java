@@ -1,19 +1,21 @@
 package io.surety.control.history;
 
+import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.CheckedFile;
+import io.surety.storage.TwinFile;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,24 +28,18 @@ final class RefusalFile {
     /** It has no copies. */
     private static final int OLDEST_VERSION = 1;
 
-    /** Leaves the disk to the logs, however much is refused. */
-    private static final long MS_BETWEEN_WRITES = 10;
-
-    /** A sender's answer matters more than its count, and must not wait for a disk that hangs. */
-    static final long PATIENCE_MS = 250;
-
-    private final Platform platform;
-    private final Loop loop;
+    private final Loop diskLoop;
+    private final TwinFile file;
+    private final SharedSave saves;
     private final Supplier<NodeRun.Ended> counts;
     private final SortedMap<String, NodeRun.Copy> copies = new TreeMap<>();
     private List<NodeRun.Ended> earlier = List.of();
-    private byte[] written = {};
-    private @Nullable CompletableFuture<Boolean> next;
-    private boolean writing;
+    private volatile byte[] written = {};
 
     RefusalFile(Platform platform, Supplier<NodeRun.Ended> counts) {
-        this.platform = platform;
-        this.loop = platform.mainLoop();
+        this.diskLoop = platform.diskLoop(Platform.SMALL_FILES_LOOP);
+        this.file = new TwinFile(platform.disk(), PATH, FORMAT_VERSION);
+        this.saves = new SharedSave(platform.mainLoop(), this::write);
         this.counts = counts;
         read();
     }
@@ -63,6 +59,11 @@ final class RefusalFile {
         return save();
     }
 
+    /** The record takes no more from a node that has been removed. */
+    void keepCopiesOnlyOf(Predicate<String> isMember) {
+        copies.keySet().removeIf(isMember.negate());
+    }
+
     /** Called once the record has them all. The next save leaves them out. */
     void forgetEarlier() {
         earlier = List.of();
@@ -70,52 +71,29 @@ final class RefusalFile {
 
     /** Completes once all that has been counted so far is on disk, or the disk has had its chance. It never fails. */
     CompletableFuture<Boolean> save() {
-        if (next == null) {
-            next = new CompletableFuture<>();
-            CompletableFuture<Boolean> waiting = next;
-            loop.schedule(PATIENCE_MS, () -> waiting.complete(false));
-        }
-        CompletableFuture<Boolean> saved = next;
-        write();
-        return saved;
+        return saves.ask();
     }
 
-    private void write() {
-        CompletableFuture<Boolean> waiting = next;
-        if (writing || waiting == null) {
-            return;
-        }
-        next = null;
+    private CompletableFuture<Boolean> write() {
         ByteWriter out = new ByteWriter();
         NodeRun.ENDED.write(
                 out, Stream.concat(earlier.stream(), Stream.of(counts.get())).toList());
         NodeRun.Copy.CODEC.list().write(out, copies());
         byte[] content = out.toBytes();
         if (Arrays.equals(content, written)) {
-            waiting.complete(true);
-            return;
+            return CompletableFuture.completedFuture(true);
         }
-        writing = true;
-        loop.when(
-                CheckedFile.write(platform.disk(), PATH, FORMAT_VERSION, content),
-                _ -> {
-                    written = content;
-                    finish(waiting, true);
-                },
-                _ -> finish(waiting, false));
-    }
-
-    private void finish(CompletableFuture<Boolean> waiting, boolean saved) {
-        waiting.complete(saved);
-        loop.schedule(MS_BETWEEN_WRITES, () -> {
-            writing = false;
-            write();
-        });
+        return Async.call(
+                diskLoop,
+                () -> file.write(content).handle((_, failure) -> {
+                    written = failure == null ? content : new byte[0];
+                    return failure == null;
+                }));
     }
 
     private void read() {
         try {
-            CheckedFile.Versioned stored = CheckedFile.read(platform.disk(), PATH, OLDEST_VERSION, FORMAT_VERSION);
+            CheckedFile.Versioned stored = file.read(OLDEST_VERSION);
             if (stored != null) {
                 ByteReader in = new ByteReader(stored.content());
                 earlier = NodeRun.ENDED.read(in);

@@ -76,6 +76,8 @@ public final class Witness {
 
     private void look() {
         links.platform().mainLoop().schedule(LOOK_PERIOD_MS, this::look);
+        file.keepCopiesOnlyOf(
+                node -> members.get().stream().anyMatch(member -> member.id().equals(node)));
         // Requests that fail whole do not wait for their count, since many fail because the node is overloaded.
         var _ = file.save();
         long monotonicMs = links.platform().clock().monotonicMs();

@@ -10,8 +10,7 @@ import java.util.stream.IntStream;
 
 /** The forced writes that are under way at the log's end. They may overlap, but finish in order. Called on the main loop. */
 final class LogWriter {
-    /** The last of the log's loops gets files ready. */
-    static final int MOST_WRITES = Platform.LOG_LOOPS - 1;
+    static final int MOST_WRITES = Platform.LOG_WRITERS;
 
     private static final int SLOW_WRITE_MEMORY_MS = 1000;
 
@@ -51,7 +50,7 @@ final class LogWriter {
                 .mapToObj(number -> new SegmentWriter(
                         files,
                         platform.mainLoop(),
-                        platform.logLoop(number),
+                        platform.diskLoop(number),
                         number == 0 ? FIRST_WRITERS_BUFFER_BYTES : OTHERS_BUFFER_BYTES))
                 .toList();
         this.idle = new ArrayDeque<>(writers);

@@ -82,7 +82,12 @@ public final class WriteAheadLog {
         writer = new LogWriter(platform, files);
         Loop mainLoop = platform.mainLoop();
         next = new NextSegments(
-                files, mainLoop, platform.logLoop(LogWriter.MOST_WRITES), MAX_SEGMENT_AGE, segment, this::writeIfDue);
+                files,
+                mainLoop,
+                platform.diskLoop(Platform.LOG_FILES_LOOP),
+                MAX_SEGMENT_AGE,
+                segment,
+                this::writeIfDue);
         mainLoop.when(CompletableFuture.allOf(forced.toArray(CompletableFuture<?>[]::new)), _ -> {
             replayIsDurable = true;
             writeIfDue();
