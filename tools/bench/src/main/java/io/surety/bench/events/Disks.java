@@ -55,14 +55,14 @@ final class Disks {
         return List.of("env", "LD_PRELOAD=" + library, "SURETY_BENCH_DISK=" + settingsOf(node));
     }
 
-    /** For a time, each of the node's forces takes this much longer. */
-    void slow(int node, Duration eachForce, Duration time) throws IOException, InterruptedException {
-        ByteBuffer disk = disks.get(node);
-        long forcesBefore = disk.getLong(FORCES);
-        disk.putLong(FORCE_NS, eachForce.toNanos());
+    /** For a time, each of the nodes' forces takes this much longer. */
+    void slow(List<Integer> nodes, Duration eachForce, Duration time) throws IOException, InterruptedException {
+        ByteBuffer first = disks.get(nodes.getFirst());
+        long forcesBefore = first.getLong(FORCES);
+        nodes.forEach(node -> disks.get(node).putLong(FORCE_NS, eachForce.toNanos()));
         Thread.sleep(time);
-        disk.putLong(FORCE_NS, 0);
-        if (disk.getLong(FORCES) == forcesBefore) {
+        nodes.forEach(node -> disks.get(node).putLong(FORCE_NS, 0));
+        if (first.getLong(FORCES) == forcesBefore) {
             throw new IOException("the slow disk had no effect: no force went through " + library);
         }
     }

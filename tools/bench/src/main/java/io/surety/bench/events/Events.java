@@ -42,6 +42,7 @@ public final class Events implements Ordeal {
     private static final Duration REST = Duration.ofSeconds(2);
     private static final Duration DOWN = Duration.ofSeconds(3);
     private static final Duration SLOW_FORCE = Duration.ofMillis(300);
+    private static final Duration EVERY_FORCE = Duration.ofMillis(60);
     private static final int LOST_PERCENT = 1;
     private static final int NARROW_MEGABITS = 10;
 
@@ -114,7 +115,7 @@ public final class Events implements Ordeal {
         Grounds.Plan plan = grounds.plan();
         return IntStream.range(0, plan.nodes())
                 .filter(node -> switch (kind) {
-                    case LOSS, TASKS, RESTART_ALL, KILL_ALL -> true;
+                    case SLOW_DISKS, LOSS, TASKS, RESTART_ALL, KILL_ALL -> true;
                     case ZONE_AWAY -> plan.zones() > 1 ? plan.zoneOf(node) == plan.zoneOf(victim) : node == victim;
                     default -> node == victim;
                 })
@@ -126,7 +127,8 @@ public final class Events implements Ordeal {
         int node = struck.getFirst();
         return switch (kind) {
             case FREEZE -> time -> cluster.pause(struck, time);
-            case SLOW_DISK -> time -> grounds.disks().slow(node, SLOW_FORCE, time);
+            case SLOW_DISK -> time -> grounds.disks().slow(struck, SLOW_FORCE, time);
+            case SLOW_DISKS -> time -> grounds.disks().slow(struck, EVERY_FORCE, time);
             case LOSS -> grounds.network().lose(LOST_PERCENT);
             case NARROW_LINK -> grounds.network().narrow(node, NARROW_MEGABITS);
             case CUT_OFF, ZONE_AWAY -> grounds.network().cutOff(struck);

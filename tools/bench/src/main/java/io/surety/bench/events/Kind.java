@@ -9,6 +9,9 @@ public enum Kind {
     FREEZE(Need.NOTHING),
     /** Each of a node's forces takes 300 ms. */
     SLOW_DISK(Need.DISKS),
+    /** Every force at every node takes 60 ms. */
+    SLOW_DISKS(Need.DISKS),
+
     /** All links lose 1% of their packets. */
     LOSS(Need.NETWORK),
     /** A node's link carries 10 Mbit a second. */
