@@ -67,6 +67,7 @@ final class ProcessDisk implements Disk {
         Arrays.stream(content).forEach(whole::writeBytes);
         byte[] copy = whole.toByteArray();
         events.trace(Arrays.hashCode(copy));
+        device().countWritten(copy.length);
         lastReplacementUs = Math.max(lastReplacementUs, device().forceDoneUs());
         return finishAt(lastReplacementUs, () -> {
             device.requireRoom(copy.length);
@@ -142,6 +143,7 @@ final class ProcessDisk implements Disk {
             device().requireRoom(position + length - size());
             byte[] bytes = Arrays.copyOfRange(from, offset, offset + length);
             events.trace(Arrays.hashCode(bytes));
+            device.countWritten(length);
             file.write(Math.toIntExact(position), bytes);
         }
 

@@ -55,6 +55,8 @@ public final class SimulatedDisk {
     private long maxForceUs;
     private long hungUntilUs;
     private long bytesRead;
+    private long bytesWritten;
+    private long forces;
 
     SimulatedDisk(EventQueue events, RandomGenerator random) {
         this.events = events;
@@ -82,6 +84,15 @@ public final class SimulatedDisk {
     /** How much has been read through open files, ever. */
     public long bytesRead() {
         return bytesRead;
+    }
+
+    public long bytesWritten() {
+        return bytesWritten;
+    }
+
+    /** How many forces and replacements have begun, ever. */
+    public long forces() {
+        return forces;
     }
 
     /** Empties the disk. Do it while the machine is down. */
@@ -177,6 +188,7 @@ public final class SimulatedDisk {
     }
 
     long forceDoneUs() {
+        forces++;
         return Math.max(events.nowUs(), hungUntilUs) + random.nextLong(minForceUs, maxForceUs + 1);
     }
 
@@ -188,6 +200,10 @@ public final class SimulatedDisk {
         if (capacityBytes != ROOMY_BYTES && bytes > freeBytes()) {
             throw new UncheckedIOException(new IOException("No space left on device"));
         }
+    }
+
+    void countWritten(int bytes) {
+        bytesWritten += bytes;
     }
 
     void countRead(int bytes) {

@@ -25,6 +25,16 @@ public final class SimulatedNetwork {
         long openAtUs;
     }
 
+    private static final class Narrow {
+        final int megabits;
+        long freeAtUs;
+
+        Narrow(int megabits) {
+            this.megabits = megabits;
+        }
+    }
+
+    private final Map<String, Narrow> narrows = new HashMap<>();
     private final EventQueue events;
     private final RandomGenerator random;
     private final Map<String, SimulatedMachine> machines;
@@ -83,6 +93,11 @@ public final class SimulatedNetwork {
         machines.keySet().forEach(to -> link(address, to).addedDelayMs = ms);
     }
 
+    /** What a machine sends takes turns on a link of so many megabits a second. */
+    public void narrowSending(String address, int megabits) {
+        narrows.put(address, new Narrow(megabits));
+    }
+
     /** Ends every cut. The conditions stay. */
     public void healAll() {
         links.values().forEach(link -> link.cut = false);
@@ -97,9 +112,10 @@ public final class SimulatedNetwork {
         if (receiver == null || link.cut || isOpening(link) || happens(conditions.loss())) {
             return;
         }
+        long queuedUs = queuedUs(sender.address(), message.length);
         for (int copies = happens(conditions.duplication()) ? 2 : 1; copies > 0; copies--) {
             byte[] copy = message.clone();
-            events.at(arrivalUs(link, lane), () -> {
+            events.at(arrivalUs(link, lane, queuedUs), () -> {
                 if (!link.cut) {
                     receiver.deliver(copy);
                 }
@@ -115,8 +131,18 @@ public final class SimulatedNetwork {
         return events.nowUs() < link.openAtUs;
     }
 
-    private long arrivalUs(Link link, Lane lane) {
-        long arrivalUs = events.usAfter(link.addedDelayMs)
+    private long queuedUs(String sender, int bytes) {
+        Narrow narrow = narrows.get(sender);
+        if (narrow == null) {
+            return 0;
+        }
+        narrow.freeAtUs = Math.max(narrow.freeAtUs, events.nowUs()) + 8L * bytes / narrow.megabits;
+        return narrow.freeAtUs - events.nowUs();
+    }
+
+    private long arrivalUs(Link link, Lane lane, long queuedUs) {
+        long arrivalUs = queuedUs
+                + events.usAfter(link.addedDelayMs)
                 + random.nextLong(conditions.minDelayUs(), conditions.maxDelayUs() + 1);
         if (happens(conditions.reordering())) {
             return arrivalUs + random.nextLong(REORDER_DELAYS * conditions.maxDelayUs() + 1);
