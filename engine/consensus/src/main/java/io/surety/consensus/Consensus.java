@@ -3,6 +3,7 @@ package io.surety.consensus;
 import io.surety.consensus.model.Members;
 import io.surety.consensus.model.Position;
 import io.surety.consensus.raft.Pages;
+import io.surety.consensus.replica.CommitTimes;
 import io.surety.consensus.replica.HandOffs;
 import io.surety.consensus.replica.Host;
 import io.surety.consensus.replica.LargeSteps;
@@ -84,6 +85,7 @@ public final class Consensus {
                 mail,
                 watch,
                 new Resignations(),
+                new CommitTimes(),
                 new HandOffs(),
                 new WriteAheadLog(platform, segmentBytes, unopened),
                 new Pages(),

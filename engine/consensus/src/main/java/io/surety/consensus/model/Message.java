@@ -67,6 +67,7 @@ public sealed interface Message {
      * @param full whether it lacks the heap for its group's state
      * @param waitsForHeap whether it takes no entries for that reason
      * @param lagMs how long its disk or its machine keeps work waiting
+     * @param commitMs how long its node takes to commit in the groups that it leads, or 0 if there are none
      * @param resting as the beat said
      */
     record Pulse(
@@ -81,6 +82,7 @@ public sealed interface Message {
             boolean waitsForHeap,
             long lagMs,
             long slownessMs,
+            long commitMs,
             boolean resting)
             implements Message {}
 

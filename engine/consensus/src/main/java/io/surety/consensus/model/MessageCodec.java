@@ -66,6 +66,7 @@ public final class MessageCodec {
                         .putBoolean(m.waitsForHeap())
                         .putVarint(m.lagMs())
                         .putVarint(m.slownessMs())
+                        .putVarint(m.commitMs())
                         .putBoolean(m.resting());
             }
             case VoteRequest m ->
@@ -129,6 +130,7 @@ public final class MessageCodec {
                         in.getBoolean(),
                         in.getBoolean(),
                         in.getBoolean(),
+                        in.getVarint(),
                         in.getVarint(),
                         in.getVarint(),
                         in.getBoolean());

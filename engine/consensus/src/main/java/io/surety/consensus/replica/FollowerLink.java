@@ -124,6 +124,10 @@ final class FollowerLink {
         return pulse == null ? 0 : pulse.slownessMs();
     }
 
+    long commitMs() {
+        return pulse == null ? 0 : pulse.commitMs();
+    }
+
     /** For how long it has answered promptly and kept up. */
     long steadyMs() {
         return seat.nowMs() - steadySinceMs;

@@ -135,6 +135,7 @@ final class Following {
                     catchUp.waitsForHeap(),
                     seat.lagMs(),
                     seat.host().slownessMs(),
+                    seat.host().commitMs(),
                     beat.resting());
             boolean showsLoss = beat.awaitedSequence() != 0 && !busy;
             if (showsLoss || beat.diskStalled() || !pulse.current()) {

@@ -24,6 +24,7 @@ public record Host(
         Mail mail,
         LeaderWatch watch,
         Resignations resignations,
+        CommitTimes commitTimes,
         HandOffs handOffs,
         WriteAheadLog log,
         Pages pages,
@@ -63,6 +64,10 @@ public record Host(
         return log.typicalLatencyMs() + roundTripMs.getAsLong();
     }
 
+    long commitMs() {
+        return commitTimes.typicalMs(nowMs());
+    }
+
     public Host with(WriteAheadLog newLog) {
         return new Host(
                 platform,
@@ -71,6 +76,7 @@ public record Host(
                 mail,
                 watch,
                 resignations,
+                commitTimes,
                 handOffs,
                 newLog,
                 pages,

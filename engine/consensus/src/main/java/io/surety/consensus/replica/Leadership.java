@@ -34,6 +34,9 @@ final class Leadership {
     /** A node limps if it is this much slower than twice another. It gets the lead back only at half of that. */
     static final int LIMP_MS = 24;
 
+    /** It also limps if its commits take this much longer than three times those of others that lead. */
+    private static final int SLOW_COMMIT_MS = 2 * LIMP_MS;
+
     /** Under overload the leader is always the slowest, so limping must not pass the lead round quickly. */
     private static final int LEAST_TENURE_MS = 5_000;
 
@@ -51,6 +54,10 @@ final class Leadership {
 
     private @Nullable FollowerLink successor;
     private long announcedIndex;
+
+    /** Since when the next entry has waited for its commit, or Long.MAX_VALUE if there is none. */
+    private long uncommittedSinceMs = Long.MAX_VALUE;
+
     private boolean invited;
 
     private long handoverDeadlineMs;
@@ -124,6 +131,7 @@ final class Leadership {
         boolean awaited = before < announcedIndex;
         catchUp.commitThrough(core.committableIndex(this::savedIndex));
         boolean committed = core.commitIndex() > before;
+        timeCommits(committed);
         // A lone voter leads before its term is on disk, and after a crash could write other entries in the same term.
         boolean termIsSaved = core.members().voters().size() > 1 || core.hasCommittedInTerm();
         for (FollowerLink link : links.values()) {
@@ -135,6 +143,17 @@ final class Leadership {
             }
         }
         inviteIfReady();
+    }
+
+    private void timeCommits(boolean committed) {
+        long nowMs = seat.nowMs();
+        if (committed && uncommittedSinceMs != Long.MAX_VALUE) {
+            seat.host().commitTimes().add(nowMs - uncommittedSinceMs, nowMs);
+            uncommittedSinceMs = Long.MAX_VALUE;
+        }
+        if (core.commitIndex() < core.last().index()) {
+            uncommittedSinceMs = Math.min(uncommittedSinceMs, nowMs);
+        }
     }
 
     void receive(String from, Message message) {
@@ -169,6 +188,7 @@ final class Leadership {
                 && host.mayLead().getAsBoolean()
                 && !host.diskLow().getAsBoolean()
                 && host.slownessMs() <= LIMP_MS
+                && host.commitMs() <= SLOW_COMMIT_MS
                 && seat.lagMs() < Ticker.BEAT_MS;
     }
 
@@ -203,8 +223,7 @@ final class Leadership {
 
     void tick() {
         beat(false);
-        boolean limps =
-                othersAre(link -> seat.host().slownessMs() > LIMP_MS + patienceMs(link) + 2 * link.slownessMs());
+        boolean limps = othersAre(this::isFarQuicker);
         long machineStalledMs = seat.machineStalledMs();
         if (limps || othersWouldDoBetter(machineStalledMs)) {
             resignations.foundSlow(seat.nowMs());
@@ -234,6 +253,13 @@ final class Leadership {
         }
     }
 
+    /** Commits are compared only with commits, since a quorum may be much further away than the nearest node. */
+    private boolean isFarQuicker(FollowerLink link) {
+        Host host = seat.host();
+        return host.slownessMs() > LIMP_MS + patienceMs(link) + 2 * link.slownessMs()
+                || (link.commitMs() > 0 && host.commitMs() > SLOW_COMMIT_MS + patienceMs(link) + 3 * link.commitMs());
+    }
+
     /** Holds new proposals until the follower has the whole log, then invites it to stand. Gives up quickly. */
     void handOverTo(FollowerLink follower) {
         if (successor == null
@@ -248,6 +274,10 @@ final class Leadership {
     }
 
     void close() {
+        // Followers that were kept waiting have elected another. A pause of this node's own does not count in its time.
+        if (core.term() > term && seat.nowMs() - uncommittedSinceMs >= Elections.LEASE_MS) {
+            resignations.resigned(seat.nowMs());
+        }
         links.values().forEach(FollowerLink::close);
         polls.forEach(ApplyPoll::abandon);
     }
@@ -313,9 +343,7 @@ final class Leadership {
 
     /** The invitation saves the followers from waiting out a silence, if it reaches them. */
     private void resign(String reason, boolean slow) {
-        if (slow) {
-            resignations.resigned(seat.nowMs());
-        }
+        resignations.resigned(seat.nowMs());
         LOG.info("{} stops leading group {} because {}", seat.self(), seat.group(), reason);
         links.values().stream()
                 .filter(FollowerLink::couldLead)

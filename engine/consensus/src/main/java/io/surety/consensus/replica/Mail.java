@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * far more than its letters, so those that can wait go along with the next one.
  */
 public final class Mail {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     private static final int FULL_ENVELOPE_BYTES = 256 << 10;
 
     /** Has an envelope written at once, into a buffer of its own. */

@@ -44,7 +44,7 @@ public final class Resignations {
         return excusedSinceMs;
     }
 
-    /** A node that is slow again soon after it got the lead back waits longer each time before it takes it. */
+    /** A node that loses the lead again soon after it got it back waits longer each time before it takes it. */
     void resigned(long nowMs) {
         if (nowMs >= episodeEndMs) {
             restMs = nowMs - restEndMs < LONGEST_REST_MS ? Math.clamp(2 * restMs, FIRST_REST_MS, LONGEST_REST_MS) : 0;
