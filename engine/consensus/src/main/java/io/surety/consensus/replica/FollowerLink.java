@@ -48,6 +48,8 @@ final class FollowerLink {
     private long awaitedSequence;
 
     private long firstSequence;
+    private static final boolean LONG_LINGER = Integer.getInteger("linger", 2) > 2;
+    private boolean allQuiet;
     private long sentIndex;
     private long sentBytes;
     private long appendedMs;
@@ -157,6 +159,7 @@ final class FollowerLink {
             firstSequence = lastSequence + 1;
             sentIndex = previousIndex;
             sentBytes = 0;
+            allQuiet = true;
             appendedMs = seat.nowMs();
             append(awaitedIndex);
         } else if (awaitedSequence != 0 && awaitedIndex > sentIndex && mayPipeline()) {
@@ -169,13 +172,14 @@ final class FollowerLink {
                 && sentIndex >= core.log().trimmedIndex()
                 && sentBytes < MAX_APPEND_BYTES
                 && lastSequence - answeredSequence < MOST_UNANSWERED
-                && answers.ms() >= PIPELINE_FROM_MS;
+                && (answers.ms() >= PIPELINE_FROM_MS || (LONG_LINGER && allQuiet));
     }
 
     private void append(long awaitedIndex) {
         awaitedSequence = ++lastSequence;
         boolean quiet = Math.min(sentIndex, toldCommitIndex) >= awaitedIndex;
         toldCommitIndex = core.commitIndex();
+        allQuiet &= quiet;
         Position previous = core.log().positionOrStart(sentIndex);
         List<Entry> entries = core.log().after(sentIndex, (int) (MAX_APPEND_BYTES - sentBytes));
         seat.send(node, new Append(core.term(), previous, core.commitIndex(), awaitedSequence, quiet, entries));

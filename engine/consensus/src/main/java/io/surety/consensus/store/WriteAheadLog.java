@@ -26,7 +26,7 @@ public final class WriteAheadLog {
     private static final int MAX_SEGMENT_AGE = 16;
 
     /** Senders' batches come in bursts, by way of several leaders. The first waits so long for the rest, unless hurried. */
-    private static final int LINGER_MS = 2;
+    private static final int LINGER_MS = Integer.getInteger("linger", 2);
 
     /** A write that follows the last more closely starts no burst, and its sender may be waiting for each reply in turn. */
     private static final int LEAST_GAP_MS = 10;
@@ -194,7 +194,7 @@ public final class WriteAheadLog {
         queued.add(record);
         if (queued.size() == 1 && writer.writesUnderWay() == 0) {
             queuedSinceMs = platform.clock().monotonicMs();
-            if (writer.sinceLastMs() >= LEAST_GAP_MS && queuedSinceMs >= hurriedUntilMs) {
+            if (writer.sinceLastMs() >= LEAST_GAP_MS && (LINGER_MS > 2 || queuedSinceMs >= hurriedUntilMs)) {
                 writeAfter(LINGER_MS);
             } else {
                 writeSoon();
