@@ -14,7 +14,6 @@ class SlowDisksTest {
     void everyDiskTakes60Ms(long seed) {
         LiveCluster live = start(seed);
         IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).disk().slowForces(60, 60));
-        live.run(3);
 
         assertDelaysWithin(live, 250);
     }

@@ -172,7 +172,7 @@ final class FollowerLink {
                 && sentIndex >= core.log().trimmedIndex()
                 && sentBytes < MAX_APPEND_BYTES
                 && lastSequence - answeredSequence < MOST_UNANSWERED
-                && (answers.ms() >= PIPELINE_FROM_MS || (LONG_LINGER && allQuiet));
+                && (Math.max(answers.ms(), seat.nowMs() - appendedMs) >= PIPELINE_FROM_MS || (LONG_LINGER && allQuiet));
     }
 
     private void append(long awaitedIndex) {

@@ -31,7 +31,7 @@ public final class WriteAheadLog {
     /** A write that follows the last more closely starts no burst, and its sender may be waiting for each reply in turn. */
     private static final int LEAST_GAP_MS = 10;
 
-    /** On a disk that is this slow, a hurried write does not wait for those before it. */
+    /** Where a write takes this long, a hurried write does not wait for those before it. */
     private static final int OVERLAP_FROM_MS = 8;
 
     private final Platform platform;
@@ -246,8 +246,7 @@ public final class WriteAheadLog {
         if (writer.writesUnderWay() == 0) {
             write();
         } else if (mayOverlap()) {
-            // Evenly spaced, the writers are never all taken.
-            long leftMs = Math.ceilDiv(writer.typicalMs(), LogWriter.MOST_WRITES) - writer.shortestWaitMs();
+            long leftMs = overlapGapMs() - writer.shortestWaitMs();
             if (leftMs > 0) {
                 writeAfter(leftMs);
             } else {
@@ -256,12 +255,15 @@ public final class WriteAheadLog {
         }
     }
 
+    /** Evenly spaced, the writers are never all taken. A quick disk is given the time to show that it has turned slow. */
+    private long overlapGapMs() {
+        long typicalMs = writer.typicalMs();
+        return typicalMs < OVERLAP_FROM_MS ? OVERLAP_FROM_MS : Math.ceilDiv(typicalMs, LogWriter.MOST_WRITES);
+    }
+
     /** A new segment begins only between writes, so one that is far too long lets them end. */
     private boolean mayOverlap() {
-        return hurried
-                && writer.typicalMs() >= OVERLAP_FROM_MS
-                && writer.writesUnderWay() < LogWriter.MOST_WRITES
-                && writer.bytesInSegment() < 2 * segmentBytes;
+        return hurried && writer.writesUnderWay() < LogWriter.MOST_WRITES && writer.bytesInSegment() < 2 * segmentBytes;
     }
 
     private void write() {
