@@ -2,7 +2,6 @@ package io.surety.platform.host;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -13,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +33,9 @@ final class HostDisk implements Disk {
     private static final String SCRATCH = ".scratch";
 
     private static final long FREE_SPACE_KEPT_NANOS = 50_000_000;
+
+    /** Snapshots and checkpoints would only push blocks out of the page cache. */
+    private static final int LEAST_DIRECT_BYTES = 256 << 10;
 
     private record FreeSpace(long bytes, long atNanos) {}
 
@@ -136,13 +139,8 @@ final class HostDisk implements Disk {
 
     private void replaceNow(Path file, byte[][] content) throws IOException {
         Path draft = newScratchPath();
-        try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE)) {
-            long position = 0;
-            for (byte[] piece : content) {
-                HostFile.write(channel, position, piece, 0, piece.length);
-                position += piece.length;
-            }
-            channel.force(false);
+        try {
+            writeAndForce(Files.createFile(draft), content);
             synchronized (names) {
                 createParent(file);
                 Files.move(draft, file, ATOMIC_MOVE);
@@ -151,6 +149,23 @@ final class HostDisk implements Disk {
             Files.deleteIfExists(draft);
         }
         forceName(file, root);
+    }
+
+    private static void writeAndForce(Path empty, byte[][] content) throws IOException {
+        boolean large = Arrays.stream(content).mapToLong(piece -> piece.length).sum() >= LEAST_DIRECT_BYTES;
+        FileChannel direct = large ? DirectWrites.open(empty) : null;
+        try (FileChannel channel = direct == null ? FileChannel.open(empty, WRITE) : direct) {
+            if (direct != null) {
+                DirectWrites.writeWhole(direct, content);
+            } else {
+                long position = 0;
+                for (byte[] piece : content) {
+                    HostFile.write(channel, position, piece, 0, piece.length);
+                    position += piece.length;
+                }
+            }
+            channel.force(false);
+        }
     }
 
     /** Only renames, since freeing a large file's blocks would hold up the caller's loop. */

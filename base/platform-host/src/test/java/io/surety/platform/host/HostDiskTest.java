@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -67,6 +68,24 @@ class HostDiskTest {
         }
 
         assertThat(disk.read("log")).isEqualTo(bytes);
+    }
+
+    @Test
+    void aLargeFileIsReplacedByExactlyItsPieces() {
+        for (int size : new int[] {256 << 10, (1 << 20) - 1, 1 << 20, (3 << 20) + 4_097}) {
+            byte[] bytes = new byte[size];
+            new Random(size).nextBytes(bytes);
+
+            disk.replace(
+                            "large",
+                            Arrays.copyOf(bytes, 7),
+                            new byte[0],
+                            Arrays.copyOfRange(bytes, 7, size - 3),
+                            Arrays.copyOfRange(bytes, size - 3, size))
+                    .join();
+
+            assertThat(disk.read("large")).isEqualTo(bytes);
+        }
     }
 
     /** A directory can be opened, and then every read of it fails, as on a bad sector. */
