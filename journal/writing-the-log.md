@@ -38,7 +38,7 @@ One forced write, as microseconds of the thread's CPU, in two rounds on ext4 wit
 | calls, which include the blocking threads | 36, 30, 32 | 24, 29, 27 |
 | collector | 13.3, 11.9, 13.3 | 9.7, 10.4, 10.1 |
 | all three nodes, ns a reading | 919, 789, 868 | 799, 848, 798 |
-| bytes written, a reading and node | about 10 | about 7.5 |
+| bytes written, a reading and node | 10.2, 10.0 (the last two) | 8.3, 7.4, 7.6 |
 | live: bytes written, a reading and node | 31, 33, 31 | 10, 11, 10 |
 | live: cores | 0.87, 0.84, 0.87 | 0.81, 0.88, 0.85 |
 | live: of those, the log's thread; the blocking threads | 0.036; 0.020 | 0.044; 0.010 |
@@ -49,7 +49,7 @@ The changes were not timed apart. By thread, the blocking threads fell from 0.15
 ## What lost, or was not built
 
 - **A linger of 5 ms, around closes too** (`b6ae0d59`, `-Dlinger=5`) took 0.86, 0.86 and 0.80 cores, with 3% fewer wakings, and added 3 ms to the median acknowledgement.
-- **One counted buffer off the heap, from socket to apply.** All array copies together were 8.5 ns of 372, and Raft's and the network's about half of that. It would have put a lifetime on every entry, across three threads, to save perhaps 2 ns more than these changes do.
+- **One counted buffer off the heap, from socket to apply.** All copies between byte arrays were 8.5 ns of 372, and Raft's and the network's about half of that. It would have put a lifetime on every entry, across three threads, to save perhaps 2 ns more than these changes do.
 - **Raft on the partition's worker.** Live, the main loops take 0.18 cores, of which waking workers was about 3%, and the kernel's sending, receiving and polling a quarter. Those would stay, and heartbeats would wait behind operators. An acknowledgement still takes nine hops.
 - **No JSON for each slide.** All JSON was under 2 ns of 372.
 
