@@ -28,7 +28,9 @@ The standby opens once the main connection has waited 300 ms for a line, and clo
 
 **Cost.** A second node holds and updates the rows. Subscribers at one node share that copy. `connections(1)` spares it.
 
-**Left.** The client does not know the zones, so both connections can be in one. A subscription's first result has no standby.
+Nodes name their zone in progress lines, and a standby in the main connection's zone tries up to three other nodes.
+
+**Left.** A subscription's first result has no standby.
 
 ## Webhooks
 

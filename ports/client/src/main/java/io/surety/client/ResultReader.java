@@ -39,6 +39,8 @@ final class ResultReader implements Runnable {
     private static final Pattern PROGRESS =
             Pattern.compile("\\{\"task_id\":\"(\\w+)\",\"from\":(?:(-?\\d+)|\"first\")");
 
+    private static final Pattern ZONE = Pattern.compile("\"zone\":\"([^\"]*)");
+
     private final ResultQuery query;
     private final ResultSequence sequence;
     private final Duration overdue;
@@ -48,6 +50,9 @@ final class ResultReader implements Runnable {
     private final @Nullable Standby standby;
     /** Whether this connection asks for less than the program wants, so that its lines only show what is decided. */
     private boolean watching;
+
+    /** That of its node; empty if that has none, or has yet to say. */
+    private volatile String zone = "";
 
     private long fruitlessWaits;
     private long pauseMs;
@@ -100,6 +105,7 @@ final class ResultReader implements Runnable {
                     && !(standsBy() && Objects.requireNonNull(standby).dismisses())) {
                 URI node = sequence.swapNode(null);
                 SuretyException failure = use(node);
+                zone = "";
                 sequence.giveBack(node);
                 if (failure != null) {
                     failed(failure);
@@ -125,6 +131,10 @@ final class ResultReader implements Runnable {
         } catch (SuretyException e) {
             return e.code() == ErrorCode.MISDIRECTED ? misdirected(node) : e;
         }
+    }
+
+    String zone() {
+        return zone;
     }
 
     private boolean standsBy() {
@@ -273,7 +283,7 @@ final class ResultReader implements Runnable {
     }
 
     private boolean keepsItsPart() {
-        return standby == null || (watching == shouldWatch() && (standby.isMain(this) || standby.isWanted()));
+        return standby == null || (watching == shouldWatch() && (standby.isMain(this) || standby.mayStay(this)));
     }
 
     private void takeResult(String json, boolean first) throws InterruptedException {
@@ -301,6 +311,8 @@ final class ResultReader implements Runnable {
             return false;
         }
         position = progress.group(2) == null ? ResultQuery.FIRST : Long.parseLong(progress.group(2));
+        Matcher named = ZONE.matcher(json);
+        zone = named.find() ? named.group(1) : "";
         if (!watching) {
             sequence.reach(progress.group(1), position);
         } else if (opened) {

@@ -2,6 +2,7 @@ package io.surety.client;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class Standby {
     /** Nodes tell of skipped results only now and then. */
     private static final long GRACE_FOR_PROGRESS_MS = 3_000;
 
+    /** Each move has a node load the rows, and all nodes may be in one zone. */
+    private static final int MOST_MOVES_IN_A_ZONE = 3;
+
     private final ResultQuery query;
     private final ResultSequence sequence;
     private final Function<Standby, ResultReader> readers;
@@ -29,6 +33,7 @@ final class Standby {
     private boolean hasSecond;
     private int linesWithNoWait = LINES_OF_A_BACKLOG;
     private int lastResultChars;
+    private int movesInTheZone;
     private volatile long mainHeardNs = System.nanoTime();
 
     Standby(ResultQuery query, ResultSequence sequence, Function<Standby, ResultReader> readers) {
@@ -50,6 +55,21 @@ final class Standby {
 
     synchronized boolean isWanted() {
         return linesWithNoWait < LINES_OF_A_BACKLOG;
+    }
+
+    /** Whether the second connection is still wanted at its node. If it could fail with the main one, it tries others. */
+    synchronized boolean mayStay(ResultReader second) {
+        String mainZone = Objects.requireNonNull(main).zone();
+        if (second.zone().isEmpty() || mainZone.isEmpty()) {
+            return isWanted();
+        }
+        if (!second.zone().equals(mainZone)) {
+            movesInTheZone = 0;
+        } else if (movesInTheZone < MOST_MOVES_IN_A_ZONE) {
+            movesInTheZone++;
+            return false;
+        }
+        return isWanted();
     }
 
     /** Says whether the second connection is to end, and if so takes it to have. */

@@ -28,6 +28,7 @@ class StandbyTest {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Node first = new Node();
     private final Node second = new Node();
+    private final Node third = new Node();
 
     StandbyTest() throws IOException {}
 
@@ -35,6 +36,7 @@ class StandbyTest {
     void stop() {
         first.server.stop(0);
         second.server.stop(0);
+        third.server.stop(0);
         threads.shutdownNow();
     }
 
@@ -103,6 +105,33 @@ class StandbyTest {
         }
     }
 
+    @Test
+    void itStandsByInAnotherZone() throws InterruptedException {
+        first.zone = "a";
+        second.zone = "a";
+        third.zone = "b";
+        try (Results results = Results.of(List.of(first.url(), second.url(), third.url()), "t")
+                .from(1)
+                .overdue(Duration.ofHours(1))
+                .open()) {
+            awaitStandby(results);
+            third.decided = 2;
+            assertThat(results.next().orElseThrow().windowEnd()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void withNoOtherZoneItSettlesInItsOwn() throws InterruptedException {
+        first.zone = "a";
+        second.zone = "a";
+        try (Results results = subscription().rows(Results.RowMode.CHANGES).open()) {
+            awaitStandby(results);
+            second.decided = 2;
+            assertThat(results.next().orElseThrow().windowEnd()).isEqualTo(2);
+            assertThat(second.requests).hasSize(4);
+        }
+    }
+
     private Results.Builder subscription() {
         return Results.of(List.of(first.url(), second.url()), "t").from(1).overdue(Duration.ofHours(1));
     }
@@ -124,6 +153,7 @@ class StandbyTest {
         final HttpServer server;
         volatile long decided;
         volatile boolean refuses;
+        volatile String zone = "";
 
         Node() throws IOException {
             server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
@@ -156,7 +186,7 @@ class StandbyTest {
         private void follow(String query, PrintStream body) throws InterruptedException {
             long next = Long.parseLong(query.replaceAll(".*&from=(\\d+).*", "$1"));
             String rows = query.replaceAll(".*&rows=(\\w+).*", "$1");
-            body.println("{\"task_id\":\"a1\",\"from\":" + next + "}");
+            body.println("{\"task_id\":\"a1\",\"from\":" + next + ",\"zone\":\"" + zone + "\"}");
             for (long idleMs = 0; !body.checkError(); ) {
                 if (next <= decided) {
                     body.println("{\"window_end\":" + next++ + ",\"asked\":\"" + rows + "\"}");

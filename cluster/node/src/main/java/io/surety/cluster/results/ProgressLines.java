@@ -2,6 +2,7 @@ package io.surety.cluster.results;
 
 import io.surety.api.ResultQuery;
 import io.surety.protocol.ScopedId;
+import io.surety.query.Json;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +15,13 @@ final class ProgressLines {
 
     private final ResultQuery query;
     private final String taskId;
+    private final String zoneField;
     private boolean opened;
     private long told;
     private long toldMs;
 
-    ProgressLines(ResultQuery query, long taskId, long from) {
+    ProgressLines(ResultQuery query, long taskId, long from, String zone) {
+        this.zoneField = zone.isEmpty() ? "" : ",\"zone\":" + Json.MAPPER.writeValueAsString(zone);
         this.query = query;
         this.taskId = Long.toHexString(ScopedId.of(query.tracking().clusterId(), taskId));
         this.told = from;
@@ -52,6 +55,7 @@ final class ProgressLines {
         told = from;
         toldMs = nowMs;
         String value = from == ResultQuery.FIRST ? "\"first\"" : Long.toString(from);
-        return ("{\"task_id\":\"" + taskId + "\",\"from\":" + value + "}\n").getBytes(StandardCharsets.UTF_8);
+        return ("{\"task_id\":\"" + taskId + "\",\"from\":" + value + zoneField + "}\n")
+                .getBytes(StandardCharsets.UTF_8);
     }
 }

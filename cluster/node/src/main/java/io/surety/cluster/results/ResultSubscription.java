@@ -1,5 +1,6 @@
 package io.surety.cluster.results;
 
+import io.surety.api.NodeAddress;
 import io.surety.api.ResultQuery;
 import io.surety.api.ResultsGoneException;
 import io.surety.api.Subscription;
@@ -61,7 +62,12 @@ final class ResultSubscription implements Subscription {
         this.from = from;
         this.onClose = onClose;
         recency.wants(from);
-        this.progress = new ProgressLines(query, taskId, from);
+        String zone = services.control()
+                .map()
+                .node(services.links().self())
+                .map(NodeAddress::zone)
+                .orElse("");
+        this.progress = new ProgressLines(query, taskId, from, zone);
         this.serve = new Nudge(loop, this::serve);
         this.queue = views.unsent().new Queue(() -> {
             boolean isWriting = pending == null;
