@@ -138,14 +138,14 @@ public final class Benchmark {
 
     /** Returns the last window_end that was timed. */
     private long timeLive(Session session) throws IOException, InterruptedException {
-        WallClock.sleepUntil(session.startSecond());
-        session.feed(Long.MAX_VALUE);
-        session.goLive();
-        session.subscribeAsSet();
         Phases phases = new Phases();
         if (timesArrival()) {
             phases.begin("arrival");
         }
+        WallClock.sleepUntil(session.startSecond());
+        session.feed(Long.MAX_VALUE);
+        session.goLive();
+        session.subscribeAsSet();
         long from = aligned(session, Session.nowSecond() + Math.max(SETTLE_SECONDS, settleSeconds));
         Silence silence = settings.scenario() == Scenario.SILENCE ? new Silence(from, settings.seconds()) : null;
         if (silence != null) {

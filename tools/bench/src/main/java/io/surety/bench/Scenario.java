@@ -13,7 +13,7 @@ public enum Scenario {
     /** Live, while each pair of nodes in turn is paused, killed, or emptied. That is 63 faults on seven nodes. */
     PAIRS(0, 63),
     /** Live, through every kind of event in turn. With no fill, the whole load's arrival is timed too. */
-    EVENTS(0, 22),
+    EVENTS(0, 24),
     /** Live with a lateness of 60 s, through outages of the fleet and their backlogs. */
     BURST(240, 0),
     /** Live under {@code keys: silent}, while a tenth of the homes are silent for the timed seconds, and then drain. */

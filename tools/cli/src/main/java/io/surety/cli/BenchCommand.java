@@ -84,7 +84,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--faults",
             paramLabel = "N",
             description =
-                    "Faults, in a live scenario. Default: 24 for faults, 22 for events, 63 for pairs, otherwise none.")
+                    "Faults, in a live scenario. Default: 24 for faults and events, 63 for pairs, otherwise none.")
     private @Nullable Integer faults;
 
     @Option(
