@@ -48,6 +48,8 @@ class PastTest {
     /** The lines of all that was saved, by time. */
     private final TreeMap<Long, List<String>> saved = new TreeMap<>();
 
+    private int laterMs;
+
     @Test
     void largeSecondsComeWholeThoughReplicasAreLostAndPartitionsSplitWithinTheReply() {
         apply(STREAM.formatted("", 2, KEPT));
@@ -76,6 +78,21 @@ class PastTest {
         assertSame(read(range(T, T + 201, "h\"7")), expected(T, T + 201, "\"h\\\"7\","));
         assertSame(read(range(T, T + 201, "h\"7", "2")), expected(T, T + 201, "\"h\\\"7\",\"plug\":2,"));
         assertThat(read(range(T, T + 201, "nobody"))).isEmpty();
+    }
+
+    @Test
+    void aBusyKeyIsPagedWithinItsTile() {
+        apply(STREAM.formatted("", 1, KEPT));
+        clock(T);
+        save(T, 0, 300, 3);
+        // Each round gives the first homes' plugs another reading in that second.
+        for (laterMs = 1; laterMs < 400; laterMs++) {
+            save(T, 0, laterMs < 3 ? 9 : 1, laterMs < 3 ? 1 : 30);
+        }
+        clock(T + 2);
+        for (String home : List.of("0", "5", "299")) {
+            assertSame(read(range(T, T + 1, "h\"" + home)), expected(T, T + 1, "\"h\\\"" + home + "\","));
+        }
     }
 
     @Test
@@ -286,7 +303,7 @@ class PastTest {
         for (int plug = 0; plug < plugs; plug++) {
             for (int home = firstHome; home < firstHome + homes; home++) {
                 int row = batch.addRow();
-                long timeMs = second * 1000 + (home * 7L + plug) % 1000;
+                long timeMs = second * 1000 + (home * 7L + plug + laterMs) % 1000;
                 long watts = simulation.random().nextInt(2_000) - 1_000L;
                 batch.strings(0)[row] = "h\"" + home;
                 batch.longs(1)[row] = timeMs;

@@ -79,6 +79,50 @@ public final class PackedLongs {
         }
     }
 
+    /** Passes over a column if all its values are 0, and says whether they are. */
+    public static boolean skipIfZeros(ByteReader in, int count) {
+        // Each such page is its tag and a base, both 0.
+        int length = 2 * Math.ceilDiv(count, PAGE);
+        int start = in.skip(0);
+        if (length > in.remaining()) {
+            return false;
+        }
+        for (int at = start; at < start + length; at++) {
+            if (in.array()[at] != 0) {
+                return false;
+            }
+        }
+        var _ = in.skip(length);
+        return true;
+    }
+
+    /** Passes over a column, and gives the values at some indexes, which ascend. Most pages without any are not decoded. */
+    public static long[] readSome(ByteReader in, int count, int[] indexes) {
+        long[] some = new long[indexes.length];
+        long[] page = new long[PAGE];
+        long previous = 0;
+        for (int start = 0, next = 0; start < count; start += PAGE) {
+            int size = Math.min(PAGE, count - start);
+            int width = in.remaining() == 0 ? 0 : in.array()[in.skip(0)] - FRAME;
+            if ((next == indexes.length || indexes[next] >= start + size)
+                    && width > 0
+                    && width < DELTA
+                    && BitLoops.isWidth(width)) {
+                var _ = in.getByte();
+                long base = previous + in.getSigned();
+                previous = base
+                        + BitLoops.packedAt(in.array(), in.skip(BitLoops.packedBytes(size, width)), width, size - 1);
+                continue;
+            }
+            var _ = readPage(in, page, 0, size, previous);
+            previous = page[size - 1];
+            for (; next < indexes.length && indexes[next] < start + size; next++) {
+                some[next] = page[indexes[next] - start];
+            }
+        }
+        return some;
+    }
+
     /** Undoes {@link #writePage}. If it says true, the values are all equal. */
     public static boolean readPage(ByteReader in, long[] values, int from, int size, long previous) {
         int tag = in.getByte();

@@ -117,9 +117,7 @@ final class KeyRows {
                 bytes += items.getLast().value().length;
             }
             through = stored.through();
-        } while (through < Math.min(held, feed.log().heldThrough(through))
-                && bytes < READ_BYTES
-                && clock.monotonicMs() < endMs);
+        } while (through < held && bytes < READ_BYTES && clock.monotonicMs() < endMs);
         return new Span(after, through, items);
     }
 }

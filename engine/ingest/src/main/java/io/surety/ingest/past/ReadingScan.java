@@ -8,8 +8,10 @@ import io.surety.storage.block.KeyTable;
 import io.surety.storage.block.Tiles;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -23,6 +25,8 @@ public final class ReadingScan {
     private static final int ROWS_AT_ONCE = 1 << 14;
 
     private static final int TILES_SEARCHED_AT_ONCE = 16;
+    /** Finding one value takes about as long as decoding so many of a column. */
+    private static final long ROWS_DECODED_LIKE_ONE = 128;
 
     private final BlockSource blocks;
     private final KeyTable keys;
@@ -32,7 +36,7 @@ public final class ReadingScan {
     private final PageRows rows;
     private final int[] keyPositions;
     private final boolean[] isText;
-    private final Int2ObjectMap<BitSet> matchesByTile = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<IntList> matchesByTile = new Int2ObjectOpenHashMap<>();
 
     /** {@code inUse} passes only ids that have a key, and all that have a reading in the slides that are left. */
     public ReadingScan(BlockSource blocks, IntPredicate inUse, Wanted wanted, PageRows rows) {
@@ -79,13 +83,12 @@ public final class ReadingScan {
         return Math.ceilDiv(keys.idLimit(), Tiles.KEYS);
     }
 
-    private BitSet matchesIn(int tile) {
+    private IntList matchesIn(int tile) {
         return matchesByTile.computeIfAbsent(tile, _ -> {
-            BitSet matches = new BitSet();
-            int first = tile * Tiles.KEYS;
-            for (int id = first; id < Math.min(keys.idLimit(), first + Tiles.KEYS); id++) {
+            IntList matches = new IntArrayList();
+            for (int id = tile * Tiles.KEYS; id < Math.min(keys.idLimit(), (tile + 1) * Tiles.KEYS); id++) {
                 if (inUse.test(id) && prefix.matches(keys, id)) {
-                    matches.set(id - first);
+                    matches.add(id);
                 }
             }
             return matches;
@@ -101,7 +104,8 @@ public final class ReadingScan {
         int from = prefix.isEmpty() ? place.part() : nextTile(place.tiles(), place.part());
         int to = prefix.isEmpty() ? from + tilesAtOnce(slide) : from + 1;
         for (Tiles tile = blocks.readTiles(slide, from, to); tile.next(); ) {
-            int reached = copy(tile, tile.number() == place.part() ? place.row() : 0);
+            int firstRow = tile.number() == place.part() ? place.row() : 0;
+            int reached = prefix.isEmpty() ? copyAll(tile, firstRow) : copyMatches(tile, firstRow);
             if (reached < tile.size()) {
                 return place.at(slide - 1, tile.number(), reached);
             }
@@ -121,46 +125,50 @@ public final class ReadingScan {
     }
 
     /** Returns the first row that the page had no room for, or the tile's size. */
-    private int copy(Tiles tile, int firstRow) {
-        BitSet matches = prefix.isEmpty() ? null : matchesIn(tile.number());
+    private int copyAll(Tiles tile, int firstRow) {
         int[] ids = tile.keyIds();
-        long[][] values = null;
-        for (int row = firstRow; row < tile.size(); row++) {
-            if (matches != null && !matches.get(ids[row] % Tiles.KEYS)) {
-                continue;
-            }
-            if (rows.isFull()) {
+        int row = firstRow;
+        for (; row < tile.size() && !rows.isFull(); row++) {
+            copyRow(tile, row, ids[row], false);
+        }
+        return row;
+    }
+
+    /** The same for the rows of the wanted keys, in the tile's order. */
+    private int copyMatches(Tiles tile, int firstRow) {
+        LongArrayList rowsAndIds = new LongArrayList();
+        matchesIn(tile.number())
+                .forEach(id -> tile.forEachRowOf(id, row -> rowsAndIds.add((long) row << Integer.SIZE | id)));
+        rowsAndIds.sort(null);
+        boolean few = rowsAndIds.size() * ROWS_DECODED_LIKE_ONE < tile.size();
+        for (int index = 0; index < rowsAndIds.size(); index++) {
+            int row = (int) (rowsAndIds.getLong(index) >>> Integer.SIZE);
+            if (row >= firstRow && rows.isFull()) {
                 return row;
-            }
-            values = values == null ? valuesOf(tile) : values;
-            if (wanted.hasTime(values[rows.batch().schema().timeColumn()][row])) {
-                copyRow(values, row, ids[row]);
+            } else if (row >= firstRow) {
+                copyRow(tile, row, (int) rowsAndIds.getLong(index), few);
             }
         }
         return tile.size();
     }
 
-    private long[][] valuesOf(Tiles tile) {
-        long[][] values = new long[keyPositions.length][0];
-        for (int column = 0; column < values.length; column++) {
-            if (keyPositions[column] < 0) {
-                values[column] = tile.values(column);
-            }
-        }
-        return values;
-    }
-
-    private void copyRow(long[][] values, int row, int id) {
+    private void copyRow(Tiles tile, int row, int id, boolean alone) {
         ReadingBatch batch = rows.batch();
         int added = batch.addRow();
-        for (int column = 0; column < values.length; column++) {
+        for (int column = 0; column < keyPositions.length; column++) {
             int position = keyPositions[column];
             if (isText[column]) {
                 batch.strings(column)[added] = keys.stringPart(id, position);
+            } else if (position >= 0) {
+                batch.longs(column)[added] = keys.longPart(id, position);
             } else {
-                batch.longs(column)[added] = position < 0 ? values[column][row] : keys.longPart(id, position);
+                batch.longs(column)[added] = alone ? tile.value(column, row) : tile.values(column)[row];
             }
         }
-        rows.noteRow();
+        if (wanted.hasTime(batch.longs(batch.schema().timeColumn())[added])) {
+            rows.noteRow();
+        } else {
+            batch.truncate(added);
+        }
     }
 }

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts encoded {@link RowChanges} down to the rows of a few keys. It goes column by column and makes no row, since one home's
@@ -63,28 +64,52 @@ public final class ItemShare {
     private void cutRows(ByteReader in, ByteWriter out, List<ColumnType> types, int routingColumn) {
         int count = PackedLongs.readCount(in);
         picked.clear();
-        if (count > 0) {
-            states = LongArrays.grow(states, count, 0);
-            numbers = LongArrays.grow(numbers, count, 0);
-            ByteReader ahead = new ByteReader(in.array());
-            ahead.skip(in.skip(0));
-            for (int column = 0; column < routingColumn; column++) {
-                cutColumn(ahead, out, isText(types.get(column)), count);
-            }
-            pick(ahead, isText(types.get(routingColumn)), count);
+        if (count == 0) {
+            out.putVarint(0);
+            return;
         }
+        states = LongArrays.grow(states, count, 0);
+        numbers = LongArrays.grow(numbers, count, 0);
+        ByteReader ahead = new ByteReader(in.array());
+        ahead.skip(in.skip(0));
+        for (int column = 0; column < routingColumn; column++) {
+            cutColumn(ahead, out, isText(types.get(column)), count);
+        }
+        long[] keys = pick(ahead, isText(types.get(routingColumn)), count);
         out.putVarint(picked.size());
-        for (int column = 0; count > 0 && column < types.size(); column++) {
-            cutColumn(in, out, isText(types.get(column)), count);
+        for (int column = 0; column < types.size(); column++) {
+            if (column == routingColumn && keys != null) {
+                in.skip(ahead.skip(0) - in.skip(0));
+                writePlain(out, keys);
+            } else {
+                cutColumn(in, out, isText(types.get(column)), count);
+            }
         }
     }
 
-    /** A row with no value there is kept, and left to the view. */
-    private void pick(ByteReader in, boolean text, int count) {
-        var _ = readColumn(in, text, count);
+    /**
+     * Picks rows by their routing column. One with no value there is kept, and left to the view. If the column has only
+     * numbers, it is passed over, and the picked ones are returned.
+     */
+    private long @Nullable [] pick(ByteReader in, boolean text, int count) {
+        if (!text && PackedLongs.skipIfZeros(in, count)) {
+            PackedLongs.read(in, numbers, 0, count);
+            pickNumbers(numbers, count, share.from(), share.width());
+            return picked.intStream().mapToLong(row -> numbers[row]).toArray();
+        }
+        readColumn(in, text, count);
         for (int row = 0, next = 0; row < count; row++) {
             if (states[row] != HAS_VALUE
                     || share.contains(text ? Routing.hashOf(in.getString()) : Routing.hashOf(numbers[next++]))) {
+                picked.add(row);
+            }
+        }
+        return null;
+    }
+
+    private void pickNumbers(long[] keys, int count, long firstHash, long hashes) {
+        for (int row = 0; row < count; row++) {
+            if (Long.compareUnsigned(Routing.hashOf(keys[row]) - firstHash, hashes) < 0) {
                 picked.add(row);
             }
         }
@@ -92,17 +117,16 @@ public final class ItemShare {
 
     /** Passes over a column, and writes nothing if no row is picked. */
     private void cutColumn(ByteReader in, ByteWriter out, boolean text, int count) {
-        boolean plain = readColumn(in, text, count) == count;
+        if (!text && PackedLongs.skipIfZeros(in, count)) {
+            writePlain(out, PackedLongs.readSome(in, count, picked.toIntArray()));
+            return;
+        }
+        readColumn(in, text, count);
         long[] keptStates = new long[picked.size()];
         long[] keptNumbers = new long[picked.size()];
         int kept = 0;
         ByteWriter rest = new ByteWriter();
-        if (plain) {
-            for (; kept < picked.size(); kept++) {
-                keptNumbers[kept] = numbers[picked.getInt(kept)];
-            }
-        }
-        for (int row = 0, next = 0, pick = 0; !plain && row < count; row++) {
+        for (int row = 0, next = 0, pick = 0; row < count; row++) {
             boolean wanted = pick < picked.size() && picked.getInt(pick) == row;
             if (wanted) {
                 keptStates[pick++] = states[row];
@@ -125,15 +149,19 @@ public final class ItemShare {
         out.putRaw(rest.reserve(0), 0, rest.size());
     }
 
-    /** Reads a column up to its texts or wide sums, and returns how many numbers it has. */
-    private int readColumn(ByteReader in, boolean text, int count) {
+    private static void writePlain(ByteWriter out, long[] values) {
+        PackedLongs.write(out, new long[values.length], 0, values.length);
+        PackedLongs.write(out, values, 0, values.length);
+    }
+
+    /** Reads a column up to its texts or wide sums. */
+    private void readColumn(ByteReader in, boolean text, int count) {
         PackedLongs.read(in, states, 0, count);
         int values = 0;
         for (int row = 0; !text && row < count; row++) {
             values += (int) ((states[row] - 1) >>> (Long.SIZE - 1));
         }
         PackedLongs.read(in, numbers, 0, values);
-        return values;
     }
 
     private static boolean isText(ColumnType type) {

@@ -73,6 +73,7 @@ class ItemShareTest {
     }
 
     private static List<Row> rows(Random random, KeyedPlan.Feed feed, int width) {
+        int shift = random.nextInt(Long.SIZE);
         int oddOneIn = random.nextBoolean() ? 8 : Integer.MAX_VALUE;
         return Stream.generate(() -> {
                     Row row = new Row(width);
@@ -85,7 +86,7 @@ class ItemShareTest {
                             default -> {
                                 var _ = text
                                         ? row.set(column, "ä" + random.nextInt(99))
-                                        : row.set(column, random.nextLong());
+                                        : row.set(column, random.nextLong() >> shift);
                             }
                         }
                     }

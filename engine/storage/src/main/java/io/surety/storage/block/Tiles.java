@@ -10,6 +10,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +137,40 @@ public final class Tiles {
         return columnAt(position);
     }
 
-    /** Such a column in a form that is far quicker to count and compare, or null if it has none. It holds one at a time. */
+    /** One of {@link #values}, which is quicker for a few rows than decoding them all. */
+    public long value(int column, int row) {
+        int position = positionOf(column);
+        ByteReader in = readerAt(position);
+        long value = has(position, in) ? TileColumn.get(in, size, row) : 0;
+        return column == layout.timeColumn() ? BlockColumns.startMs(slide) + value : value;
+    }
+
+    /** Visits the rows of a key whose id is in this tile's range, without decoding the others' ids. */
+    public void forEachRowOf(int keyId, IntConsumer visitor) {
+        int key = keyId % KEYS;
+        if ((present[key / Long.SIZE] & 1L << key) == 0) {
+            return;
+        }
+        visitor.accept(Marks.countBefore(present, key));
+        int low = firsts;
+        for (int high = size; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (keyOfExtra(middle) < key) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        for (; low < size && keyOfExtra(low) == key; low++) {
+            visitor.accept(low);
+        }
+    }
+
+    private int keyOfExtra(int row) {
+        return (int) BitLoops.packedAt(bytes, extrasStart, BlockFormat.KEY_BITS, row - firsts);
+    }
+
+    /** A column that is not a key, in a form that is far quicker to count and compare, or null if it has none. It holds one at a time. */
     public @Nullable NarrowColumn narrow(int column) {
         if (narrowed != column) {
             narrowed = NONE;
@@ -184,7 +218,7 @@ public final class Tiles {
     private boolean findExtra(int key, int turns, ReadingBatch batch, int row) {
         for (int low = firsts, high = size; low < high; ) {
             int middle = (low + high) >>> 1;
-            int byKey = (int) BitLoops.packedAt(bytes, extrasStart, BlockFormat.KEY_BITS, middle - firsts) - key;
+            int byKey = keyOfExtra(middle) - key;
             int order = byKey != 0 ? byKey : compareMoments(middle, turns, batch, row);
             if (order == 0) {
                 return true;
