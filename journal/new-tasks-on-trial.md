@@ -32,8 +32,11 @@ Three cold nodes and the sender shared four cores of a busy machine, and compile
 | Trial, turns, look-ups, shared commits | 200,000 | 3.0 s | 3.1 s; all in 16 s |
 | Staggered ranges too | 100,000 | 1.3 s | 0.9 s; all in 9 s |
 | The same, in `bench events` on `wild` | 100,000 | 4.3 s | 1.3 s |
+| The same, trained, twice in a row, with the machine's load at twice its cores | 100,000 | 6.9 s | 1.1 s |
 
-The changes were not timed one by one. The aim is 400 ms.
+The changes were not timed one by one, and nothing was timed on a quiet machine. The aim is 400 ms, and it has not been shown.
+
+The 6.9 s came as the first manifest was committed. The controller's node was silent for 229 ms and was replaced, and results then stood still for about 5 s more. The cause was not found. There are two guesses: the seconds were held, which lasts a whole `lateness`; or a slow draft held up the commits that settle the ranges' boundaries.
 
 ## What is left
 
