@@ -49,7 +49,18 @@ Live on a quiet 32-core machine, with three nodes of two cores, a 60 s window an
 | a view's heap | 38 MB | 6 MB |
 | a view's first line; a line of changes; every row, the first time | 221; 5.1; 146 ms | 92; 3.8; 30 ms |
 
-The parts of the design were not timed apart. A subscriber to every row used to get kept texts copied, and now has them written anew for each result. That was not timed against the old way.
+The parts of the design were not timed apart.
+
+**The price is paid by subscribers to every row**, whose texts used to be kept and copied, and are now written for each result. `RowsBenchmark` with 400,000 plugs, side by side on a busy machine, after both commits:
+
+| median ms, before → after | partitions | a view's changes | then every row |
+| --- | --- | --- | --- |
+| `outliers_1h`, 60 plugs change | 0.4 → 0.4 | 0.7 → 0.6 | **2.7 → 8.1** |
+| `plug_medians`, a quarter change | 159 → 35 | 227 → 84 | **15 → 60** |
+| `typical_plug` | 435 → 129 | 131 → 92 | |
+| `silent_plugs`, whose filter keeps objects | 1,057 → 908 | | |
+
+The 60 ms were 141 until decimals were written without `BigDecimal`. Keeping the text of each unchanged page would win the rest back where few rows change, and was not built.
 
 ## What failed
 

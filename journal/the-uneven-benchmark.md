@@ -25,6 +25,8 @@ In `switch`, half of the homes go up as the others come down, which keeps the fl
 | Finding the refused readings | The ledger regenerated a batch at each resend, during the timing, and kept two bitmaps of the fleet for each second. | It keeps the verdicts, and regenerates after the timing. |
 | Warm nodes | Warming for some seconds of the wall would give two releases different traces. | 150 million plug-seconds past a full window, so expiry is compiled too |
 
+A reading of `wild` at ten million plugs took the generator 174 ns on a busy machine, against 17 for `moving`. Most of that was walking page tables: with huge pages it took 103, so the launcher now gives them to the benchmark too.
+
 Homes' own MQTT connections, a silence of some homes and a rising fleet need batches of whole homes. They send the same readings in the homes' order.
 
 ## What it found at once

@@ -11,13 +11,14 @@ import tools.jackson.core.io.NumberOutput;
 /** Writes some columns of each row of one line as a JSON array, with the text that {@link JsonValues} gives. */
 final class JsonArrays {
     private static final int LONG_CHARS = 20;
+    private static final int MOST_QUICK_SCALE = 18;
     private static final int MOST_REMEMBERED = 1_024;
     private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
 
     private final int firstColumn;
     private final ColumnType[] types;
 
-    // The texts of recent numbers that are dear to write, by column and then by hash. Shares and loads often repeat.
+    // The texts of recent numbers that are dear to write, by column and then by hash. Shares and times often repeat.
     private final long[][] numbers;
     private final byte[][][] texts;
     private final int remembered;
@@ -49,9 +50,25 @@ final class JsonArrays {
             out.resize(NumberOutput.outputLong(cells.numbers()[row], out.reserve(LONG_CHARS), out.size()));
         } else if (kind == ColumnType.Kind.VARCHAR) {
             writeText(cells.texts()[row], out);
+        } else if (kind == ColumnType.Kind.DECIMAL && isShort(cells.numbers()[row], types[index].scale())) {
+            writeDecimal(cells.numbers()[row], types[index].scale(), out);
         } else {
             JsonValues.write(out, textOf(index, cells.numbers()[row]));
         }
+    }
+
+    private static boolean isShort(long unscaled, int scale) {
+        return scale > 0 && scale <= MOST_QUICK_SCALE && unscaled != Long.MIN_VALUE;
+    }
+
+    /** The fraction is written after a 1, which keeps its leading zeros and then becomes the point. */
+    private static void writeDecimal(long unscaled, int scale, ByteWriter out) {
+        long unit = Math.powExact(10L, scale);
+        long size = Math.abs(unscaled);
+        byte[] bytes = (unscaled < 0 ? out.putByte('-') : out).reserve(2 * LONG_CHARS);
+        int point = NumberOutput.outputLong(size / unit, bytes, out.size());
+        out.resize(NumberOutput.outputLong(unit + size % unit, bytes, point));
+        bytes[point] = '.';
     }
 
     private byte[] textOf(int index, long number) {

@@ -95,7 +95,13 @@ final class RowPage {
 
     Rows read(int from, int to) {
         Rows rows = Rows.blank(to - from, layout.width());
-        for (int slot = from; slot < to; slot++) {
+        for (int column = 0; isPlain() && column < layout.width(); column++) {
+            long[] cells = rows.column(column).numbers();
+            for (int slot = from; slot < to; slot++) {
+                cells[slot - from] = layout.get(numbers, slot, column);
+            }
+        }
+        for (int slot = from; !isPlain() && slot < to; slot++) {
             read(slot, rows, slot - from);
         }
         return rows;
