@@ -14,13 +14,10 @@ import java.util.Arrays;
  * may put that off until they are sealed. Their bitmaps answer meanwhile, so every replica says the same.
  */
 final class NewestTimes {
-    /** The newest reading of an id that has no key. */
-    private static final long FREE = Long.MIN_VALUE;
-
     private static final int MOST_DEFERRING = 4;
 
     private final boolean sequenced;
-    private long[] timesMs = {};
+    private final TimesById timesMs = new TimesById();
     private long[] sequences = {};
     private DenseRows[] deferring = {};
 
@@ -29,44 +26,43 @@ final class NewestTimes {
     }
 
     int capacity() {
-        return timesMs.length;
+        return timesMs.capacity();
     }
 
     void resize(int ids) {
-        timesMs = Arrays.copyOf(timesMs, ids);
+        timesMs.resize(ids);
         sequences = Arrays.copyOf(sequences, sequenced ? ids : 0);
     }
 
     long heapBytes() {
-        return HeapSize.of(timesMs) + HeapSize.of(sequences);
+        return timesMs.heapBytes() + HeapSize.of(sequences);
     }
 
     boolean isFree(int id) {
-        return timesMs[id] == FREE;
+        return timesMs.get(id) == TimesById.FREE;
     }
 
     void free(int id) {
-        timesMs[id] = FREE;
+        timesMs.set(id, TimesById.FREE);
     }
 
     /** For a key that has no reading yet. */
     void take(int id) {
-        timesMs[id] = FREE + 1;
+        timesMs.set(id, TimesById.NONE_YET);
     }
 
     /** The key's newest reading is no older. */
     long atLeastMs(int id) {
-        return timesMs[id];
+        return timesMs.get(id);
     }
 
     boolean hasReadingPast(int id, long slide) {
-        return timesMs[id] >= BlockColumns.startMs(slide + 1) || isDeferredFrom(id, BlockColumns.startMs(slide + 1));
+        return timesMs.get(id) >= BlockColumns.startMs(slide + 1) || isDeferredFrom(id, BlockColumns.startMs(slide + 1));
     }
 
     /** A bit for each id that {@link #hasReadingPast} a slide. */
     long[] keysPast(long slide, int idLimit) {
-        long[] bits = new long[Marks.wordsOf(idLimit)];
-        Kernels.best().markBetween(timesMs, idLimit, BlockColumns.startMs(slide + 1), Long.MAX_VALUE, bits);
+        long[] bits = timesMs.markFrom(BlockColumns.startMs(slide + 1), idLimit);
         for (DenseRows rows : deferring) {
             int words = rows.slide() > slide ? Math.min(bits.length, rows.keyBits().length) : 0;
             for (int word = 0; word < words; word++) {
@@ -82,7 +78,8 @@ final class NewestTimes {
     }
 
     private boolean isAfterNoted(int id, long timeMs, long sequence) {
-        return timeMs > timesMs[id] || (sequenced && timeMs == timesMs[id] && sequence > sequences[id]);
+        long newestMs = timesMs.get(id);
+        return timeMs > newestMs || (sequenced && timeMs == newestMs && sequence > sequences[id]);
     }
 
     /** Whether a slide that defers has the key, and ends after a time. */
@@ -100,7 +97,7 @@ final class NewestTimes {
         if (!isAfterNoted(id, timeMs, sequence)) {
             return false;
         }
-        timesMs[id] = timeMs;
+        timesMs.set(id, timeMs);
         if (sequenced) {
             sequences[id] = sequence;
         }
@@ -109,11 +106,7 @@ final class NewestTimes {
 
     /** For readings with no sequence, as {@link ListedRows#stampOf} has them. */
     void noteAll(int[] stamps, int count, long startMs) {
-        long[] newestMs = timesMs;
-        for (int row = 0; row < count; row++) {
-            int id = stamps[row] >>> ListedRows.MILLISECOND_BITS;
-            newestMs[id] = Math.max(newestMs[id], startMs + (stamps[row] & ListedRows.MILLISECOND_MASK));
-        }
+        timesMs.raiseAll(stamps, count, startMs);
     }
 
     /**
@@ -177,12 +170,12 @@ final class NewestTimes {
 
     void write(ByteWriter out, int idLimit) {
         catchUp();
-        PackedLongs.write(out, timesMs, 0, idLimit);
+        timesMs.write(out, idLimit);
         PackedLongs.write(out, sequences, 0, sequenced ? idLimit : 0);
     }
 
     void read(ByteReader in, int idLimit) {
-        PackedLongs.read(in, timesMs, 0, idLimit);
+        timesMs.read(in, idLimit);
         PackedLongs.read(in, sequences, 0, sequenced ? idLimit : 0);
     }
 }
