@@ -1,7 +1,5 @@
 package io.surety.storage.block;
 
-import io.surety.kernels.Kernels;
-import io.surety.kernels.Marks;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
@@ -57,7 +55,8 @@ final class NewestTimes {
     }
 
     boolean hasReadingPast(int id, long slide) {
-        return timesMs.get(id) >= BlockColumns.startMs(slide + 1) || isDeferredFrom(id, BlockColumns.startMs(slide + 1));
+        return timesMs.get(id) >= BlockColumns.startMs(slide + 1)
+                || isDeferredFrom(id, BlockColumns.startMs(slide + 1));
     }
 
     /** A bit for each id that {@link #hasReadingPast} a slide. */

@@ -15,7 +15,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TimesByIdTest {
     /** The clock passes many bases. With the longer steps, keys are left so far behind that ints will not do. */
     @ParameterizedTest
-    @CsvSource({"1800000000000, 5000000, true", "-3000000000, 2000000, true", "0, 400000000, false", "-4611686018427387904, 3000000000000000, false"})
+    @CsvSource({
+        "1800000000000, 5000000, true",
+        "-3000000000, 2000000, true",
+        "0, 400000000, false",
+        "-4611686018427387904, 3000000000000000, false"
+    })
     void itIsAnArrayOfLongs(long firstMs, long mostStepMs, boolean staysSmall) {
         Random random = new Random(mostStepMs);
         TimesById times = new TimesById();
@@ -42,9 +47,13 @@ class TimesByIdTest {
 
             long[] all = expected;
             long fromMs = nowMs - (random.nextLong() >> random.nextInt(12, 64));
-            assertThat(IntStream.range(0, all.length).mapToLong(times::get).toArray()).isEqualTo(all);
-            assertThat(BitSet.valueOf(times.markFrom(fromMs, all.length)).stream().toArray())
-                    .isEqualTo(IntStream.range(0, all.length).filter(each -> all[each] >= fromMs).toArray());
+            assertThat(IntStream.range(0, all.length).mapToLong(times::get).toArray())
+                    .isEqualTo(all);
+            assertThat(BitSet.valueOf(times.markFrom(fromMs, all.length)).stream()
+                            .toArray())
+                    .isEqualTo(IntStream.range(0, all.length)
+                            .filter(each -> all[each] >= fromMs)
+                            .toArray());
             times = step % 100 == 99 ? restored(times, all) : times;
         }
         assertThat(times.heapBytes() < (long) Long.BYTES * expected.length).isEqualTo(staysSmall);
