@@ -35,6 +35,8 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import io.surety.protocol.numbered.NumberedFormat;
+import io.surety.protocol.numbered.Taught;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
@@ -116,6 +118,7 @@ final class FakeGateway implements Gateway {
     volatile List<String> nodes = List.of("127.0.0.1:0");
     volatile List<TopicMapping> mappings = List.of();
     volatile int leader;
+    volatile boolean tellsStaleIds;
     volatile long horizonMs = Long.MAX_VALUE;
     volatile String lateDetail = "closed";
     volatile boolean serving = true;
@@ -221,6 +224,16 @@ final class FakeGateway implements Gateway {
         batches.incrementAndGet();
         Optional.ofNullable(waited).ifPresent(waits::add);
         return beforeIngest.get().thenApplyAsync(_ -> judge(partition, ReadingBatch.decode(SCHEMA, encoded)));
+    }
+
+    @Override
+    public CompletableFuture<Taught> ingestAndTeach(
+            long streamId, int partition, byte[] batch, @Nullable Waited waited) {
+        if (NumberedFormat.isNumbered(batch)) {
+            return CompletableFuture.failedFuture(new SuretyException(ErrorCode.STALE_IDS, "send its keys"));
+        }
+        return ingest(streamId, partition, batch, waited)
+                .thenApply(verdicts -> new Taught(verdicts, tellsStaleIds ? new int[verdicts.rows()] : Taught.NO_IDS));
     }
 
     private Verdicts judge(int partition, ReadingBatch batch) {

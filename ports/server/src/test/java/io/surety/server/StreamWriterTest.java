@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StreamWriterTest {
@@ -154,6 +155,24 @@ class StreamWriterTest {
         Verdicts verdicts = writer.send(oneIsOld).join();
         assertThat(verdicts.of(0)).isEqualTo(Verdict.LATE);
         assertThat(verdicts.refused()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a refusal of ids counts as an unanswered attempt", withExceptions = AssertionError.class)
+    void anOldRowIsLateIfItWasOnlyResentForItsStaleId() throws Exception {
+        StreamWriter writer = openForgetful();
+        cluster.gateways.forEach(gateway -> gateway.tellsStaleIds = true);
+        ReadingBatch forgotten = readings(1, 1);
+        forgotten.longs(0)[0] = -1;
+        assertThat(writer.send(forgotten).join().of(0)).isEqualTo(Verdict.LATE);
+
+        for (FakeGateway gateway : cluster.gateways) {
+            gateway.beforeIngest =
+                    () -> loseTheReplyFor(FakeGateway.SCHEMA.rememberMs()).exceptionally(_ -> null);
+        }
+        assertThat(writer.send(forgotten).thenApply(verdicts -> verdicts.of(0)))
+                .succeedsWithin(Duration.ofSeconds(30))
+                .isEqualTo(Verdict.LATE);
     }
 
     private StreamWriter openForgetful() throws IOException {
