@@ -1,5 +1,6 @@
 package io.surety.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -17,8 +18,10 @@ import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import io.surety.protocol.bytes.ByteReader;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
+import io.surety.storage.CheckedFile;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -242,10 +245,19 @@ class RecordTest {
 
         // Its file keeps none of those runs once the record has them, and they count once.
         SimulatedDisk disk = cluster.machine(node).disk();
-        assertThat(Math.min(disk.size("refusals"), disk.size("refusals.twin"))).isLessThan(40);
+        String newest = writeNumberOf(disk.content("refusals")) > writeNumberOf(disk.content("refusals.twin"))
+                ? "refusals"
+                : "refusals.twin";
+        assertThat(disk.size(newest)).isLessThan(40);
         restartAllAfter(0);
         run(8_000);
         assertThat(sum(record(0, HOUR_END).streams().getFirst().counts())).isEqualTo(10L * restarts);
+    }
+
+    private static long writeNumberOf(byte[] twin) {
+        return new ByteReader(requireNonNull(CheckedFile.unwrap("refusals", 2, 2, twin))
+                        .content())
+                .getVarint();
     }
 
     @Test

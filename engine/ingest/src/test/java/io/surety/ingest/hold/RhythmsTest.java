@@ -3,6 +3,7 @@ package io.surety.ingest.hold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.ingest.Formats;
+import io.surety.kernels.Marks;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.bytes.ByteReader;
@@ -33,6 +34,8 @@ class RhythmsTest {
         for (long slide = 1; slide < 900; slide += random.nextInt(80) == 0 ? 3 : 1) {
             ReadingBatch batch = fleet(random, slide, slide / 200 % 2 == 0 ? 300 : 70);
             store.addAll(batch);
+            long[] keyBits = Lesson.after(slide - 1, slide, store).keyBits();
+            assertThat(Marks.count(keyBits, keyBits.length)).isEqualTo(batch.size());
             rhythms.learnThrough(slide, store);
             for (int row = 0; row < batch.size(); row++) {
                 int id = store.keys().find(batch, row);

@@ -107,7 +107,18 @@ class BlockFormatTest {
         }
     }
 
+    @Test
+    void aSettledSlideTakesLess() {
+        SlideReadings readings = slideOf(100_000, 1);
+        readings.settle();
+        assertThat(readings.heapBytes()).isLessThan(5 * 100_000);
+    }
+
     private double bytesAReading(int rows, int idStride) {
+        return (double) slideOf(rows, idStride).heapBytes() / rows;
+    }
+
+    private SlideReadings slideOf(int rows, int idStride) {
         ReadingBatch batch = new ReadingBatch(SampleReadings.schema(1, false), rows);
         batch.resize(rows);
         Arrays.fill(batch.longs(0), BlockColumns.startMs(SLIDE));
@@ -117,7 +128,7 @@ class BlockFormatTest {
         SlideReadings readings =
                 new SlideReadings(layout, SLIDE, new Spares(layout, () -> buffers, () -> rows * idStride));
         add(readings, batch, 0, rows);
-        return (double) readings.heapBytes() / rows;
+        return readings;
     }
 
     private static void forRandomSlides(BiConsumer<Random, ReadingBatch> check) {
