@@ -49,6 +49,9 @@ Live on a quiet 32-core machine, with three nodes of two cores, a 60 s window an
 | a view's heap | 38 MB | 6 MB |
 | a view's first line; a line of changes; every row, the first time | 221; 5.1; 146 ms | 92; 3.8; 30 ms |
 
+With two million plugs of `wild` live and a 30 s window, the three nodes held 450, 461 and 470 MB after a collection, fixed costs included. The last two had views of both outlier tasks, so views take 5 to 10 bytes a plug, from 78.
+**That is about 230 bytes a plug in all, against a target of 130.**
+
 The parts of the design were not timed apart.
 
 **The price is paid by subscribers to every row**, whose texts used to be kept and copied, and are now written for each result. `RowsBenchmark` with 400,000 plugs, side by side on a busy machine, after both commits:
