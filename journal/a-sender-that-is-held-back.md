@@ -26,6 +26,8 @@ The guess from reading the code was another gap: a notice named only the batches
 
 `StreamWriterTest` has a case for each of the first two, and `SlowNoticesTest` for the third.
 
+The same command then ran twice, with six faults each, on a machine so starved that results were up to 77 and 215 s late. Neither refused an on-time reading. The original case of 4 million plugs was not run.
+
 ## What was weighed
 
 | option | why not |

@@ -20,7 +20,8 @@ What keeps it safe:
 - A segment begins only when no write is under way. Otherwise power loss could leave a gap, which a lone replica would take for damage.
 
 In the simulation, `SlowDisksTest` holds every result within 250 ms from the moment that all disks turn to 60 ms, and within 400 ms with one disk at 100 ms and another node dead.
-On real nodes there is one run, of 100,000 plugs on a machine with twice as much work as cores, before writes overlapped from the first slow one: `bench events --kinds slow_disks` gave 385 ms, against a median of 92 over the whole run. So 250 ms has not been shown outside the simulation.
+Real nodes ran only on a machine with twice as much work as cores. With 40,000 plugs, `bench events --kinds slow_disks` gave 357, 450 and 430 ms, and 739 in one run of 0.3.1. So 250 ms has not been shown outside the simulation.
+The first of those runs also had a result 15 s late, outside both the events and the arrival. Its log was not kept, and two more runs of its seed did not repeat it.
 
 The gain needs a device that serves forces side by side, as network disks do. One that takes them in turn, or a file system's journal while files still grow, will give less. Neither was measured.
 
@@ -33,4 +34,4 @@ A leader's slowness was its disk's and its pings'. A link that is slow only unde
 
 **Wrong guess: that the wait would be a whole election time-out.** Followers count from the last beat, up to 40 ms before the append. With a bound of 180 ms, `NarrowLinkTest` saw 60 elections in two minutes. With 120 ms it sees at most ten.
 
-An append that takes longer than the time-out needs no rule of its own, since beats queue behind it. The same real run gave 136 ms for `narrow_link`, at a quarter of the load that had failed.
+An append that takes longer than the time-out needs no rule of its own, since beats queue behind it. One real run of `narrow_link` gave 136 ms, with 100,000 plugs, which is a quarter of the fleet that had failed.
