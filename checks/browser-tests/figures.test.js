@@ -199,7 +199,7 @@ test("on a small laptop the contracts fit, and a hold's deadline is on the first
   const deadline = await page.locator("#problems li", { hasText: /live holds 10 s.*14 Nov 2023.*23:28:20/ }).boundingBox();
   assert.ok(deadline.y < 200);
   const overflows = await page.locator("section.wide").evaluateAll((sections) => sections.map((each) => each.scrollWidth - each.clientWidth));
-  assert.deepEqual(overflows, [0, 0, 0, 0]);
+  assert.deepEqual(overflows, [0, 0, 0, 0, 0, 0]);
   await page.unrouteAll({ behavior: "wait" });
 });
 
