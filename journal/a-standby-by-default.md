@@ -27,6 +27,8 @@ The standby opens once the main connection has waited 300 ms for a line, and clo
 | `freeze` | 1,748 | 307 |
 
 **Cost.** A second node holds and updates the rows. Subscribers at one node share that copy. `connections(1)` spares it.
+With `rows=all` and 30,000 homes, the nodes' `results` threads took 0.023 cores with one connection, 0.038 with the standby and 0.041 with two full connections, out of about 0.8 in all.
+Those are single samples of 18 s on busy cores, from runs that were stopped before their check. So the standby adds about 2% to the nodes' work, but saves little against two connections: updating the rows costs more than sending them.
 
 Nodes name their zone in progress lines, and a standby in the main connection's zone tries up to three other nodes.
 

@@ -16,7 +16,7 @@ Half of the start-up was picocli looking over twenty commands. Jackson's first l
 
 - The vector warm-up waits until the node has caught up and has CPU to spare, or for 15 s.
 - `surety node` builds only its own command.
-- Training records a node from a restart under load on, with TLS, MQTT, HTTP and the `wild` trace. It used to record a new node and the Java client.
+- Training records a node from a restart under load on, with TLS, MQTT, HTTP and the `wild` trace. It used to record a new node and the Java client. On four busy cores it now takes 2 to 2.7 minutes, against 1.3.
 - After SIGTERM, the next start keeps the page cache. It [is evicted](failed-forces.md) only because a force may have failed unseen. So a node that stops waits for its forces, lets no more begin, and leaves a marker if none failed. No marker means eviction.
 - A node with no cache makes one, [below](#a-cache-for-those-who-never-train).
 
