@@ -49,8 +49,8 @@ Live on a quiet 32-core machine, with three nodes of two cores, a 60 s window an
 | a view's heap | 38 MB | 6 MB |
 | a view's first line; a line of changes; every row, the first time | 221; 5.1; 146 ms | 92; 3.8; 30 ms |
 
-With two million plugs of `wild` live and a 30 s window, the three nodes held 450, 461 and 470 MB after a collection, fixed costs included. The last two had views of both outlier tasks, so views take 5 to 10 bytes a plug, from 78.
-**That is about 230 bytes a plug in all, against a target of 130.**
+With two million plugs of `wild` and a 30 s window, still catching up under a manual clock on a full machine, the three nodes held 450, 461 and 470 MB after a collection, fixed costs included. The last two had views of both outlier tasks, which suggests 5 to 10 bytes a plug for those.
+**That is about 230 bytes a plug in all, against a target of 130.** A live node has fewer seconds open, and was not measured.
 
 The parts of the design were not timed apart.
 
