@@ -31,6 +31,10 @@ final class KeyRhythms {
     private long[] cells = {};
     private Int2LongOpenHashMap slow = new Int2LongOpenHashMap(0);
 
+    private long stepFrom = -1;
+    private long stepGap;
+    private long stepTo;
+
     KeyRhythms(long slide) {
         base = baseAt(slide);
     }
@@ -102,6 +106,27 @@ final class KeyRhythms {
             slow.remove(id);
         }
         cells[id] = (cells[id] & ~RHYTHM_MASK) | bits;
+    }
+
+    /** Takes a key's rhythm through a gap that it tolerates. */
+    void step(int id, long gap) {
+        long from = cells[id] & RHYTHM_MASK;
+        setRhythm(id, Rhythm.after(rhythm(id), gap));
+        if (from != SLOW && proofIn(cells[id]) != SLOW) {
+            stepFrom = from;
+            stepGap = gap;
+            stepTo = cells[id] & RHYTHM_MASK;
+        }
+    }
+
+    /** Keys that began together take the same steps for their first minute. If this is the last one again, it takes it, and says so. */
+    boolean repeatsStep(int id, long gap) {
+        long cell = cells[id];
+        if ((cell & RHYTHM_MASK) != stepFrom || gap != stepGap) {
+            return false;
+        }
+        cells[id] = (cell & ~RHYTHM_MASK) | stepTo;
+        return true;
     }
 
     private static int proofIn(long cell) {

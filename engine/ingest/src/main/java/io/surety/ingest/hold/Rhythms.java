@@ -214,7 +214,9 @@ public final class Rhythms {
                 known--;
                 newcomers++;
             } else if (!byId.expects(id, slide - last)) {
-                learnGap(id, last, slide);
+                if (!byId.repeatsStep(id, slide - last)) {
+                    learnGap(id, last, slide);
+                }
             } else if (byId.expects(id, 1)) {
                 steady |= 1L << id;
             }
@@ -227,8 +229,10 @@ public final class Rhythms {
         long rhythm = of(id);
         if (slide - last > Rhythm.tolerated(rhythm) && Rhythm.longest(rhythm) > 0) {
             cameBack.addTo(last + Rhythm.longest(rhythm), 1);
+            byId.setRhythm(id, Rhythm.after(rhythm, slide - last));
+        } else {
+            byId.step(id, slide - last);
         }
-        byId.setRhythm(id, Rhythm.after(rhythm, slide - last));
     }
 
     private void resize(int ids) {
