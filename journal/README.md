@@ -18,6 +18,9 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Judging rows that come in no order](scattered-rows.md)
 - [A batch with a few late rows](few-late-rows.md)
 - [The table decides the order](ranks.md)
+- [Numbered batches](numbered-batches.md)
+- [Judging by bitmap, and sealing ahead](dense-seconds.md)
+- [CSV of plain numbers](csv-of-plain-numbers.md)
 
 ### Outages
 
@@ -25,6 +28,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Keys that owe](keys-that-owe.md)
 - [A second waits for readings that are known to be held up](held-up-readings.md)
 - [No notice is no evidence while a node is not reading](unread-notices.md)
+- [A writer that holds its program back tells every partition](a-sender-that-is-held-back.md)
+- [What the outage rule costs a large fleet](cost-of-the-outage-rule.md)
 - [Senders declare their progress](declared-progress.md)
 - [How each client knows its progress](clients-declare-progress.md)
 - [Replacing a tenth of the keys held results for 15 minutes](replaced-keys.md)
@@ -35,6 +40,9 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 ### Storage
 
 - [The slide log](slide-log.md)
+- [Writing the log, and the buffers around an entry](writing-the-log.md)
+- [A commit waits for one force, and a leader is judged by its commits](one-force-a-commit.md)
+- [Reading the past](reading-the-past.md)
 - [Readings at their keys' ids, and blocks of tiles](tiles.md)
 - [Blocks sorted by value, and one column codec](block-format.md)
 - [A snapshot stands on blocks](snapshots-and-blocks.md)
@@ -53,6 +61,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The Vector API, with no flag and no cold start](vector-kernels.md)
 - [Finding each key's own quantile](per-key-quantiles.md)
 - [Fewer rows, and a base in slices](cheaper-rows.md)
+- [Rows by column](rows-by-column.md)
+- [One home for window arithmetic](one-home-for-window-arithmetic.md)
 - [Narrow lanes, and each key's counts as bit planes](narrow-lanes.md)
 - [A day's quantile for each of 2,000 feeders](a-day-of-quantiles.md)
 
@@ -107,6 +117,9 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [One budget for the heap](heap-budget.md)
 - [Keeping the heap near what is live](heap-size.md)
 - [Starting from an AOT cache](aot-cache.md)
+- [Cold starts](cold-starts.md)
+- [New tasks go on trial](new-tasks-on-trial.md)
+- [One-off queries are tasks with bounds](bounded-tasks.md)
 - [Ten million plugs on three two-core nodes](ten-million-plugs.md)
 - [What stalls the logs while a node comes back](unforced-writes.md)
 - [What an open reading and a key are charged](price-of-a-reading.md)
@@ -120,6 +133,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The combining tree](combining-tree.md)
 - [Knowing who is alive without pinging everyone](hearsay.md)
 - [The control state and the survey in a large cluster](state-and-survey.md)
+- [Logging and storing the map as patches](map-patches.md)
 - [Many nodes joining at once](joining.md)
 - [The national fleet on thirty machines](the-national-fleet.md)
 - [Losing two of thirty nodes](scattered-replicas.md)
@@ -148,6 +162,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The Kafka sink wraps its converters, and traces nothing](sink-wraps-its-converters.md)
 - [The SQL port runs only what has been compared](sql-only-what-was-compared.md)
 - [The SQL port proves a start, or asks for one](sql-prove-a-start.md)
+- [The SQL port's last three differences](sql-digits-and-zeros.md)
+- [A standby for every live subscriber](a-standby-by-default.md)
 - [Each webhook delivery has its own connection](webhook-one-connection-each.md)
 - [A load acts on what it knows](what-a-load-assumes.md)
 - [Counts of refusals go to a neighbour](refusals-on-two-disks.md)
@@ -155,6 +171,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 ## Measurements
 
 - [What the cures of 0.4.0 cost the main job](what-the-cures-cost.md)
+- [A benchmark of uneven fleets](the-uneven-benchmark.md)
 - [The final figures](the-final-figures.md)
 - [The work on speed, measured](the-speed-work-measured.md)
 - [The first slices together](the-first-slices-together.md)
@@ -175,6 +192,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 
 - [A second reader checked the replaced tests](replaced-tests-checked.md)
 - [The cures of 0.4.0, tested on real processes](cures-tested.md)
+- [Reading the past, and a new hot path, tested from outside](reading-the-past-tested.md)
 - [The simulation, and what it found](simulation.md)
 - [Steering real nodes into every path, on any machine](audit-scripts.md)
 - [Testing two faults at once](two-faults-in-tests.md)
