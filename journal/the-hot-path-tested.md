@@ -13,7 +13,7 @@ A second tester, who wrote none of it, ran three real node processes on five ove
 | The log: 41 of the audit's faults, among them 10 power losses of all nodes | Power loss, kills, and slow, hung, full, old and damaged disks | The audit's 45 checks |
 | Nine queries with nulls, text keys, values up to 2^50, regroupings and a top 40, as all rows and as changes | A split, and kills of one and of all | SQLite |
 | Eleven kinds of Java subscription with a standby, and two webhooks whose receiver fails one post in ten | Kills, pauses, an emptied disk and a split | The task's results. Webhooks' repeats were dropped as the manual says. |
-| About 130 one-off queries that join, regroup or read a task | Both clocks, splits, a backup and its restore, a lost controller, and expired history | Live tasks, or answers computed by hand. No feed of theirs stayed on a disk or reached the backup. |
+| About 130 one-off queries that join, regroup or read a task | Both clocks, splits, a backup and its restore, a lost controller, expired history, and the deletion of the table or task that they read | Live tasks, or answers computed by hand. No feed of theirs stayed on a disk or reached the backup. |
 
 A short audit seldom reuses a file of 16 MiB. So those runs used a build whose `FileSizes` were 256 KiB a segment and 64 KiB a snapshot.
 
@@ -28,11 +28,13 @@ No answer was wrong, and no reading was lost.
 
 Doing both, and having the client send keys after a few failures, should work.
 
-An emptied node twice took about a minute to serve, with three clusters on the five cores. With two clusters it took 12 to 13 s. This was not compared with 0.3.1.
+While a query that regroups is running, `/metrics` has zero counts of refusals for its hidden stream. They go with it, but each such query gives a scraper new series. This was left as it is.
+
+An emptied node twice took about a minute to serve, with three clusters on the five cores. With two clusters it took under 12 s. This was not compared with 0.3.1.
 
 ## Not tried
 
-Network partitions, more than three nodes, and any load near the peak. Nothing showed whether the log's writes overlapped. Of 0.3.1's command line, only `status` and `results` ran. No task was deleted under a query that reads it. During one query `/metrics` had a `?`, which may have been its hidden name; that was not traced.
+Network partitions, more than three nodes, and any load near the peak. Nothing showed whether the log's writes overlapped. Of 0.3.1's command line, only `status` and `results` ran.
 
 ## A second reading of changed tests
 
