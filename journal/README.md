@@ -193,6 +193,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A second reader checked the replaced tests](replaced-tests-checked.md)
 - [The cures of 0.4.0, tested on real processes](cures-tested.md)
 - [Reading the past, and a new hot path, tested from outside](reading-the-past-tested.md)
+- [Learned ids, dense seconds and the reused log, tested from outside](the-hot-path-tested.md)
 - [The simulation, and what it found](simulation.md)
 - [Steering real nodes into every path, on any machine](audit-scripts.md)
 - [Testing two faults at once](two-faults-in-tests.md)

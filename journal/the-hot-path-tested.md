@@ -28,7 +28,7 @@ No answer was wrong, and no reading was lost.
 
 Doing both, and having the client send keys after a few failures, should work.
 
-While a query that regroups is running, `/metrics` has zero counts of refusals for its hidden stream. They go with it, but each such query gives a scraper new series. This was left as it is.
+While a query that regroups is running, `/metrics` has zero counts of refusals for its hidden stream. They go with it, but each such query gives a scraper new series. Inner streams now get no such zeros.
 
 An emptied node twice took about a minute to serve, with three clusters on the five cores. With two clusters it took under 12 s. This was not compared with 0.3.1.
 

@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.surety.api.Refusals;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.Verdict;
+import io.surety.query.manifest.Upstream;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Map;
@@ -27,7 +28,10 @@ public final class RefusalMetrics {
         Counter readings = counter(registry, "readings", "Readings that this node refused");
         Counter requests = counter(registry, "requests", "Requests and messages of readings that failed whole");
         Map<Long, String> streams = refusals.streams();
-        for (String stream : streams.values()) {
+        // Nobody sends to an inner stream, and those of one-off queries would leave a scraper new series each time.
+        for (String stream : streams.values().stream()
+                .filter(name -> !Upstream.isInner(name))
+                .toList()) {
             Arrays.stream(Verdict.values())
                     .filter(Verdict::refused)
                     .forEach(verdict -> readings.initLabelValues(stream, verdict.wireName()));
