@@ -170,6 +170,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 
 ## Measurements
 
+- [The first work on uneven fleets, measured](uneven-fleets-measured.md)
 - [What the cures of 0.4.0 cost the main job](what-the-cures-cost.md)
 - [A benchmark of uneven fleets](the-uneven-benchmark.md)
 - [The final figures](the-final-figures.md)
