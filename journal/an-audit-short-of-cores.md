@@ -39,3 +39,11 @@ Six still need the machine to themselves. The first run of this kind shared it w
 Each breach was in the cold start, before the first fault, and every other check of those runs passed.
 
 **Lesson.** Near a cliff, compare two commits at the same moment and not in turn.
+
+## It happened again, under a host that took the cores
+
+A whole run of `3eb3122f` took 54 minutes, and four stages failed in the same few minutes: `overload`, `scaling`, `graphs-2` and a time-out in `LoadingFilesTest`. Shortly afterwards the host was stealing 30% of the CPU; it was not being sampled during the failures. With no steal and a lighter load, the three audits passed, unchanged, in one run each.
+
+`scaling` looked like a wrong answer: six slides had more readings than were acknowledged. But their senders had no reply for longer than `remember`, and were then told that an earlier send may have counted. In each slide the excess was no more than those rows. The audit takes them for unsaved, which is right only while the cluster answers.
+
+That cluster was hardly answering for minutes with no fault. Whether 0.3.1 does better when so starved was not tried.

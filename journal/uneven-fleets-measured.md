@@ -1,6 +1,6 @@
 # The first work on uneven fleets, measured
 
-**At 4 million plugs of `wild`, the servers take about a quarter less CPU flat out, and a third less memory. That is 1.3 million readings a CPU-second, where the target is 5. The worst delay through faults is seconds, where the target is 400 ms, and two runs were far worse than 0.3.1's.**
+**At 4 million plugs of `wild`, the servers take about a quarter less CPU flat out, and a third less memory. That is 1.3 million readings a CPU-second, where the target is 5. Alone on the machine, the worst delay through four faults was 184 ms, against 0.3.1's 489 ms or more. Beside other clusters, and through six faults, it was 2 to 20 s, which is worse than 0.3.1's.**
 
 ## Method
 
@@ -27,6 +27,19 @@ The windows at 4 million are 60 s, where the method asks for 300, and the JVMs w
 At 400,000 plugs the servers gain nothing beyond the noise, and the sender pays 90 ns more for [looking up ids](numbered-batches.md). So there the total is worse.
 
 The run with 10 million plugs and four faults did not finish within its 260 s in any round, and gave no figures.
+
+## The faults again, alone
+
+`faults --plugs 4000000 --window 60 --fill 0 --settle 30 --faults 4`, which is three pauses and one kill, with nothing else on the machine. It is shorter than the run above, and has one kill in place of three, so it does not show that the neighbours caused those long delays.
+
+| | 0.3.1 | new |
+| --- | --- | --- |
+| worst delay, ms | not finished in 145 s; 1,778; 489 | 184, 139, 170 |
+| median delay | 168, 207 | 86, 84, 87 |
+| cores | 3.56, 3.82 | 2.59, 2.56, 2.60 |
+| servers, ns a reading | 1,403, 1,506 | 1,022, 1,009, 1,027 |
+| the sender | 413, 455 | 361, 341, 353 |
+| the nodes' peak memory, GB | 7.5, 8.2 | 5.4, 5.4, 5.5 |
 
 ## What to look at next
 
