@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.api.Redundancy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,21 @@ class RebuildTest {
         live.run(15);
         assertThat(live.checkedLabels("t")).containsOnly("exact");
         assertThat(live.refused()).isZero();
+    }
+
+    @Test
+    void theWaitIsASettingThatOutlastsOtherChanges() {
+        LiveCluster live = start(1, 4);
+        assertThat(live.status().rebuildAfterSeconds()).isEqualTo(120);
+        live.simulation.await(live.cluster.gateway(3).survive(new Redundancy(1, 3, 200)));
+        live.simulation.await(live.cluster.gateway(3).survive(new Redundancy(1, 2)));
+        live.cluster.machine(0).kill();
+
+        live.run(195);
+        assertThat(live.status().rebuildAfterSeconds()).isEqualTo(200);
+        assertThat(live.actions("began to move")).noneMatch(action -> action.contains("from n1"));
+        live.run(15);
+        assertThat(live.actions("began to move")).anyMatch(action -> action.contains("from n1"));
     }
 
     @Test

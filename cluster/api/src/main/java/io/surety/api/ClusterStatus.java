@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param reasons why it has not caught up
  * @param survive how many nodes the cluster is set to survive the loss of
  * @param computing how many of a partition's replicas are to run its operators
+ * @param rebuildAfterSeconds how long a node may be away before its copies are rebuilt
  * @param canLose how many it could lose just now; 0 while that is not known
  * @param diskFreeBytes on this node
  */
@@ -29,6 +30,7 @@ public record ClusterStatus(
         boolean singleMachine,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int survive,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int computing,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int rebuildAfterSeconds,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int canLose,
         @Nullable String controller,
         List<NodeStatus> nodes,

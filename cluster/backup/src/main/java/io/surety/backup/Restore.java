@@ -152,7 +152,7 @@ public final class Restore {
         boolean kept = survive == null
                 ? saved.survive() >= usual.survive() && saved.voters() <= nodes
                 : survive == saved.survive();
-        return kept ? saved : usual.unless(survive, null);
+        return (kept ? saved : usual.unless(survive, null)).orWaiting(saved.rebuildAfterSeconds());
     }
 
     /** A derived stream lacks just what its sources do, whatever its own clock, and however far behind them it was. */

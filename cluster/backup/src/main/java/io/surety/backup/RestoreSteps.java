@@ -5,6 +5,8 @@ import io.surety.api.Redundancy;
 import io.surety.control.catalog.NodeSize;
 import io.surety.mesh.Codec;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What {@link Restore} asks of each empty node. The new cluster's id names the restore. */
 final class RestoreSteps {
@@ -69,14 +71,19 @@ final class RestoreSteps {
                             out.putLong(form.clusterId)
                                     .putBoolean(form.singleMachine)
                                     .putByte(form.redundancy.survive())
-                                    .putByte(form.redundancy.computing()),
+                                    .putByte(form.redundancy.computing())
+                                    .putVarint(Objects.requireNonNullElse(form.redundancy.rebuildAfterSeconds(), 0)),
                             form.nodes),
                     in -> new Form(
                             in.getLong(),
                             in.getBoolean(),
-                            new Redundancy(in.getByte(), in.getByte()),
+                            new Redundancy(in.getByte(), in.getByte(), unlessZero(in.getCount(Integer.MAX_VALUE))),
                             ADDRESSES.read(in))),
             Codec.BOOLEAN);
 
     private RestoreSteps() {}
+
+    private static @Nullable Integer unlessZero(int seconds) {
+        return seconds == 0 ? null : seconds;
+    }
 }

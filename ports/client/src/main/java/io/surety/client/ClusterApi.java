@@ -155,6 +155,15 @@ public final class ClusterApi {
         post("/v1/survive", "application/json", "{\"survive\": " + losses + ", \"computing\": " + computing + "}");
     }
 
+    /** The same, with how long a node may be away before its copies are rebuilt. */
+    public void survive(int losses, int computing, int rebuildAfterSeconds) throws InterruptedException {
+        post(
+                "/v1/survive",
+                "application/json",
+                "{\"survive\": " + losses + ", \"computing\": " + computing + ", \"rebuild_after_seconds\": "
+                        + rebuildAfterSeconds + "}");
+    }
+
     /** The status, from a node that serves. */
     public String status() throws InterruptedException {
         return get(STATUS);

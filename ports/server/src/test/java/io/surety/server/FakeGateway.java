@@ -376,6 +376,7 @@ final class FakeGateway implements Gateway {
                 true,
                 1,
                 3,
+                120,
                 1,
                 "n1",
                 List.of(),

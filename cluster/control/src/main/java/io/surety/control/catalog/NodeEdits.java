@@ -139,8 +139,9 @@ public final class NodeEdits {
     }
 
     /** The controller then adds or drops replicas, one of each part at a time. */
-    public static void survive(Draft draft, Redundancy wanted) {
+    public static void survive(Draft draft, Redundancy asked) {
         ClusterMap before = draft.map();
+        Redundancy wanted = asked.orWaiting(before.redundancy().rebuildAfterSeconds());
         if (wanted.equals(before.redundancy())) {
             return;
         }
@@ -157,7 +158,7 @@ public final class NodeEdits {
         }
         draft.record(
                 "set survive to " + wanted.survive() + ", with " + wanted.computing() + " of " + wanted.voters()
-                        + " replicas computing",
+                        + " replicas computing, and rebuilds after " + wanted.waitSeconds() + " s",
                 "requested");
     }
 }

@@ -2,6 +2,7 @@ package io.surety.control.controller;
 
 import io.surety.api.Applied;
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.Attendance;
 import io.surety.control.catalog.CatalogEdits;
@@ -49,10 +50,8 @@ public final class Controller {
     /** Time for the last survey's marks to reach the nodes, however long that survey took. */
     private static final long LEAST_SURVEY_GAP_MS = 1_000;
 
-    private static final long REBUILD_AFTER_MS = 120_000;
-
     /** Longer than a restart, after which a replica has its checkpoints, and a promoted one would have none. */
-    private static final long PROMOTE_AFTER_MS = 30_000;
+    private static final long PROMOTE_AFTER_MS = Redundancy.LEAST_WAIT_SECONDS * 1000L;
 
     /** Its globals, its results, and a few ranges or partitions. */
     private static final int FEEDS_A_TASK = 8;
@@ -424,7 +423,8 @@ public final class Controller {
                 taken.loadsSince(marksVersion),
                 taken.busy(),
                 taken.lowerShares(),
-                attendance.downBefore(draft.clusterTimeMs() - REBUILD_AFTER_MS),
+                attendance.downBefore(
+                        draft.clusterTimeMs() - draft.map().redundancy().waitSeconds() * 1000L),
                 attendance.downBefore(draft.clusterTimeMs() - PROMOTE_AFTER_MS));
         // Last, since it may add tasks, which have no feeds until the draft is committed.
         lostSlides.review(draft, taken, replica.machine());

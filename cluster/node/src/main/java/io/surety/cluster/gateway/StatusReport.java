@@ -51,6 +51,7 @@ public final class StatusReport {
                 0,
                 0,
                 0,
+                0,
                 null,
                 List.of(),
                 List.of(),
@@ -100,6 +101,7 @@ public final class StatusReport {
                             identity.singleMachine(),
                             state.map().redundancy().survive(),
                             state.map().redundancy().computing(),
+                            state.map().redundancy().waitSeconds(),
                             report.map(ControlCalls.Report::canLose).orElse(0),
                             report.map(ControlCalls.Report::controller).orElse(null),
                             nodes(

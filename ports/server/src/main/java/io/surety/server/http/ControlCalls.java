@@ -69,7 +69,7 @@ record ControlCalls(Gateway gateway) {
         if (!body.has("survive")) {
             throw Parameters.bad("the body must be {\"survive\": 1 or 2}");
         }
-        Redundancy wanted = redundancyIn(body, Redundancy.ONE);
+        Redundancy wanted = redundancyIn(body, Redundancy.ONE).orWaiting(count(body, "rebuild_after_seconds"));
         return change(request, ticket -> gateway.survive(wanted, ticket), wanted);
     }
 

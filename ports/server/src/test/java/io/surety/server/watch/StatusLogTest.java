@@ -26,6 +26,7 @@ class StatusLogTest {
                 true,
                 1,
                 3,
+                120,
                 1,
                 "n1",
                 List.of(),
