@@ -26,7 +26,8 @@ class ShardedBenchmarkTest {
         try (Site site = RealCluster.start(dir);
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             long start = System.currentTimeMillis() / 1000 + 25;
-            Plan plan = new Plan(RealCluster.seed(), Profile.CHURN, 500, 2_000, 50, 4, 6, 3, 6, start, 3, 3, 6, 1);
+            Plan plan =
+                    new Plan(RealCluster.seed(), Profile.CHURN, 500, 2_000, 50, 4, 12, 6, 3, 6, 0, start, 3, 3, 6, 1);
             List<Future<ShardRecord>> runs = IntStream.range(0, plan.shards())
                     .mapToObj(shard ->
                             threads.submit(() -> new ShardRun(plan, shard, site.api(), System.out::println).run(2)))

@@ -94,6 +94,13 @@ public record Voltline(
         return profile == Profile.SURGE ? replace(text, "outage: ", "# outage: ") : text;
     }
 
+    /** A manifest that keeps readings for no longer than so many seconds, be it for resends or in an outage. */
+    public static String remembering(String manifest, int seconds) {
+        String text = manifest.replaceFirst("    remember: .*\n", "");
+        text = replace(text, "    ahead: ", "    remember: " + seconds + "s\n    ahead: ");
+        return replace(text, "lateness: 15m", "lateness: " + seconds + "s");
+    }
+
     /** The text of examples/voltline.yaml, with a max_rate in proportion to the fleet. */
     public static String example(int plugs) {
         return replace(Examples.text("voltline.yaml"), "max_rate: 600000", "max_rate: " + Math.ceilDiv(3L * plugs, 2));

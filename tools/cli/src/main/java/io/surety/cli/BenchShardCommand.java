@@ -39,6 +39,12 @@ final class BenchShardCommand implements Callable<Integer> {
     private int shards = 1;
 
     @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            description = "Clients over all shards, each with its own range of homes. Default: one a shard.")
+    private @Nullable Integer gateways;
+
+    @Option(
             names = "--out",
             paramLabel = "FILE",
             required = true,
@@ -69,6 +75,12 @@ final class BenchShardCommand implements Callable<Integer> {
 
     @Option(names = "--day", paramLabel = "SECONDS", description = "In place of the day. Default: two windows.")
     private @Nullable Integer day;
+
+    @Option(
+            names = "--remember",
+            paramLabel = "SECONDS",
+            description = "The stream's remember, and its lateness in an outage. Short ones save disk.")
+    private int rememberSeconds = 0;
 
     @Option(
             names = "--rise",
@@ -113,9 +125,11 @@ final class BenchShardCommand implements Callable<Integer> {
                 fleet.plugs,
                 fleet.batchPlugs,
                 shards,
+                Objects.requireNonNullElse(gateways, shards),
                 partitions,
                 windowSeconds,
                 daySeconds,
+                rememberSeconds,
                 start,
                 riseSeconds,
                 Objects.requireNonNullElse(fill, daySeconds),

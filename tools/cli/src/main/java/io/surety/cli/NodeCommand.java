@@ -9,6 +9,7 @@ import io.surety.cluster.Node;
 import io.surety.kernels.WarmUp;
 import io.surety.platform.host.HostPlatform;
 import io.surety.platform.host.MarkingPacer;
+import io.surety.platform.host.TimeSpent;
 import io.surety.postgres.node.PostgresPort;
 import io.surety.server.Server;
 import io.surety.server.access.Access;
@@ -97,6 +98,7 @@ final class NodeCommand implements Callable<Integer> {
         NodeSecrets secrets = secretsDirectory == null ? null : NodeSecrets.read(secretsDirectory);
         NodePorts ports = new NodePorts(port);
         MarkingPacer.start();
+        TimeSpent.logWithMilestones();
 
         NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost, secrets != null)
                 .inZone(zone);

@@ -3,6 +3,7 @@ package io.surety.workload;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -39,6 +40,9 @@ public final class Trace {
     private final long[] words;
     private final boolean mixed;
 
+    /** By second, how many of the first plugs are mixed among themselves. */
+    private final LongToIntFunction plugsMixed;
+
     /** By plug, the number of its first reading in a second. Empty if that is the plug's own number. */
     private final int[] firstNumbers;
 
@@ -69,20 +73,22 @@ public final class Trace {
             }
         }
         mixed = profile == Profile.WILD || profile == Profile.UNEVEN;
+        plugsMixed = _ -> plugs;
         firstNumbers = new int[profile == Profile.UNEVEN ? plugs + 1 : 0];
         for (int plug = 1; plug < firstNumbers.length; plug++) {
             firstNumbers[plug] = firstNumbers[plug - 1] + Cadence.mostInASecond(seed(plug - 1));
         }
     }
 
-    private Trace(Trace mixedUp) {
+    private Trace(Trace mixedUp, boolean mixed, LongToIntFunction plugsMixed) {
         spec = mixedUp.spec;
         profile = mixedUp.profile;
         demandSeed = mixedUp.demandSeed;
         firstPlugs = mixedUp.firstPlugs;
         words = mixedUp.words;
         firstNumbers = mixedUp.firstNumbers;
-        mixed = false;
+        this.mixed = mixed;
+        this.plugsMixed = plugsMixed;
     }
 
     public static Trace of(TraceSpec spec) {
@@ -127,7 +133,12 @@ public final class Trace {
 
     /** The same readings, for a sender that needs each parcel to hold the plugs whose numbers are its places. */
     public Trace byHome() {
-        return new Trace(this);
+        return new Trace(this, false, plugsMixed);
+    }
+
+    /** The same readings, for a sender of only the first so many plugs of each second, which then take the first places. */
+    public Trace rising(LongToIntFunction plugsSent) {
+        return new Trace(this, mixed, plugsSent);
     }
 
     public TraceSpec spec() {
@@ -234,9 +245,10 @@ public final class Trace {
         int[] plugs = new int[to - from];
         long elapsed = second - spec.startSecond();
         if (mixed) {
-            Shuffle fleet = new Shuffle(plugCount(), Dice.roll(~demandSeed, elapsed));
+            int count = plugsMixed.applyAsInt(second);
+            Shuffle fleet = new Shuffle(count, Dice.roll(~demandSeed, elapsed));
             for (int at = 0; at < plugs.length; at++) {
-                plugs[at] = fleet.at(from + at);
+                plugs[at] = from + at < count ? fleet.at(from + at) : from + at;
             }
             return plugs;
         }

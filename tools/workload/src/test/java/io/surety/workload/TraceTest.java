@@ -36,6 +36,17 @@ class TraceTest {
     }
 
     @Test
+    void aRisingFleetMixesOnlyThePlugsThatHaveComeOn() {
+        Trace trace =
+                Trace.of(new TraceSpec(1, Profile.WILD, 30, 200, 1000)).rising(second -> second == 1000 ? 50 : 200);
+        assertThat(trace.sendingOrder(1000, 0, 50))
+                .containsExactlyInAnyOrder(IntStream.range(0, 50).toArray())
+                .isNotEqualTo(IntStream.range(0, 50).toArray());
+        assertThat(trace.sendingOrder(1001, 0, 200))
+                .isEqualTo(Trace.of(trace.spec()).sendingOrder(1001, 0, 200));
+    }
+
+    @Test
     void shortHomeIdsAreDistinctAndSurviveADouble() {
         Trace trace = Trace.of(new TraceSpec(1, Profile.MOVING, 200_000, 200_000, START, true));
         long[] ids = IntStream.range(0, trace.plugCount())

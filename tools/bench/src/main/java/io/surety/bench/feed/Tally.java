@@ -5,6 +5,7 @@ import io.surety.protocol.Verdicts;
 import io.surety.workload.Parcel;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /** Counts of verdicts, and how long they took. Thread-safe. */
@@ -12,6 +13,7 @@ public final class Tally implements Feeder.Listener {
     private final long latenessMs;
     private final Map<Verdict, Long> refused = new EnumMap<>(Verdict.class);
     private final Histogram delaysMs = new Histogram(3);
+    private final Map<Long, Long> savedAtMs = new TreeMap<>();
     private long saved;
     private long refusedOnTime;
 
@@ -34,6 +36,9 @@ public final class Tally implements Feeder.Listener {
             saved += verdicts.rows() - refusedRows;
             boolean onTime = parcel.dueMs() <= parcel.second() * 1000 + latenessMs;
             refusedOnTime += onTime ? refusedRows : 0;
+            if (onTime) {
+                savedAtMs.put(parcel.second(), System.currentTimeMillis());
+            }
         }
         delaysMs.recordValue(Math.max(0, delayMs));
     }
@@ -53,6 +58,11 @@ public final class Tally implements Feeder.Listener {
     /** Readings that were refused though first due a second or more before their close. */
     public synchronized long refusedOnTime() {
         return refusedOnTime;
+    }
+
+    /** By second, when the last verdict came for readings that were on time. */
+    public synchronized Map<Long, Long> savedAtMs() {
+        return new TreeMap<>(savedAtMs);
     }
 
     /** The delays, one for each parcel, since the last call. */

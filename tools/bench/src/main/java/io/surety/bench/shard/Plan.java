@@ -11,7 +11,9 @@ import java.util.function.LongToIntFunction;
 /**
  * What all the shards of one run must agree on. The run is live throughout: a rise, a fill, then the timing.
  *
+ * @param gateways clients, over all shards
  * @param partitions 0 leaves them to the cluster
+ * @param rememberSeconds unless 0, the stream's {@code remember}, and its lateness in an outage
  * @param riseSeconds in which the plugs come on, evenly
  * @param fillSeconds at the full rate before the timing
  * @param homeStep the rows of one home in so many are checked
@@ -23,9 +25,11 @@ public record Plan(
         int plugs,
         int batchPlugs,
         int shards,
+        int gateways,
         int partitions,
         int windowSeconds,
         int daySeconds,
+        int rememberSeconds,
         long startSecond,
         int riseSeconds,
         int fillSeconds,
@@ -39,8 +43,11 @@ public record Plan(
         if (windowSeconds < 1 || daySeconds < 1 || timedSeconds < 1 || batchPlugs < 1 || homeStep < 1) {
             throw new IllegalArgumentException("the windows, seconds, batch and step of homes must be at least 1");
         }
-        if (riseSeconds < 0 || fillSeconds < 0 || partitions < 0) {
-            throw new IllegalArgumentException("the rise, the fill and the partitions cannot be negative");
+        if (gateways < shards || gateways % shards != 0) {
+            throw new IllegalArgumentException("the gateways must be a multiple of the shards");
+        }
+        if (riseSeconds < 0 || fillSeconds < 0 || partitions < 0 || rememberSeconds < 0) {
+            throw new IllegalArgumentException("the rise, the fill, the partitions and remember cannot be negative");
         }
     }
 
@@ -48,9 +55,14 @@ public record Plan(
         return new Voltline(plugs, windowSeconds, daySeconds, LATENESS_SECONDS, AHEAD_SECONDS, false, partitions, 0);
     }
 
+    String manifest() {
+        String text = voltline().manifest("wall", profile, profile == Profile.TEXT_KEYS);
+        return rememberSeconds == 0 ? text : Voltline.remembering(text, rememberSeconds);
+    }
+
     Trace trace(int shard) {
         Trace trace = Trace.alignedShard(new TraceSpec(seed, profile, homes, plugs, startSecond), shard, shards);
-        return riseSeconds > 0 ? trace.byHome() : trace;
+        return trace.rising(plugsSent(trace));
     }
 
     /** Every shard follows its share of the outlier rows. The first also follows the tasks that have one row. */

@@ -18,11 +18,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * All that one shard learnt, stored as gzipped JSON.
+ * All that one shard learnt, stored as gzipped JSON. Times are by the cluster's clock.
  *
  * @param seconds one for each second from the start
  * @param refusals as {@link io.surety.bench.feed.Ledger#refusals}
  * @param ackDelaysMs how many timed batches had each delay
+ * @param savedAtMs as {@link io.surety.bench.feed.Tally#savedAtMs}
  */
 public record ShardRecord(
         int version,
@@ -32,8 +33,9 @@ public record ShardRecord(
         List<Followed> tasks,
         Map<Long, byte[]> refusals,
         Map<Long, Long> ackDelaysMs,
+        Map<Long, Long> savedAtMs,
         Outcome outcome) {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     /** What happened in one second, at the shard and at the nodes that it meters. */
     public record Second(long saved, long ackMaxMs, double serverCpuSeconds) {}

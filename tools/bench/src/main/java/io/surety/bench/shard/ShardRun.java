@@ -1,5 +1,6 @@
 package io.surety.bench.shard;
 
+import io.surety.bench.ClusterTime;
 import io.surety.bench.Site;
 import io.surety.bench.Subscriber;
 import io.surety.bench.WallClock;
@@ -9,15 +10,14 @@ import io.surety.bench.check.Task;
 import io.surety.bench.check.TaskRecord;
 import io.surety.bench.cluster.UsageMeter;
 import io.surety.bench.feed.Feeder;
+import io.surety.bench.feed.Gateways;
 import io.surety.bench.feed.Ledger;
-import io.surety.bench.feed.NativeSink;
 import io.surety.bench.feed.Sink;
 import io.surety.bench.feed.Tally;
 import io.surety.client.ClusterApi;
 import io.surety.client.Results;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
-import io.surety.workload.Profile;
 import io.surety.workload.Schedule;
 import io.surety.workload.Trace;
 import java.io.IOException;
@@ -75,10 +75,18 @@ public final class ShardRun {
     }
 
     public ShardRecord run(int connections) throws IOException, InterruptedException {
+        try (ClusterTime time = new ClusterTime(api)) {
+            progress.accept(time.toString());
+            return record(send(connections), time);
+        }
+    }
+
+    /** Returns why it did not finish, if it did not. */
+    private List<String> send(int connections) throws IOException, InterruptedException {
         if (shard == 0) {
             requireBefore(plan.firstEnd() - 1, "shard 0 began");
             var _ = Site.requireUnused(api, plan.voltline());
-            api.apply(plan.voltline().manifest("wall", plan.profile(), plan.profile() == Profile.TEXT_KEYS), false);
+            api.apply(plan.manifest(), false);
             requireBefore(plan.firstEnd() - 1, "the manifest was applied");
         }
         List<String> problems = new ArrayList<>();
@@ -105,13 +113,13 @@ public final class ShardRun {
         } finally {
             subscribers.forEach(Subscriber::close);
         }
-        return record(problems);
+        return problems;
     }
 
     private Sink awaitStream() throws IOException, InterruptedException {
         while (true) {
             try {
-                return new NativeSink(api);
+                return Gateways.open(api, plan.gateways() / plan.shards(), plan.gateways());
             } catch (SuretyException e) {
                 if (e.code() != ErrorCode.NOT_FOUND && !e.code().retryable()) {
                     throw e;
@@ -174,7 +182,7 @@ public final class ShardRun {
         usage = usageNow;
     }
 
-    private ShardRecord record(List<String> problems) throws InterruptedException {
+    private ShardRecord record(List<String> problems, ClusterTime time) throws InterruptedException {
         boolean finished = problems.isEmpty();
         if (finished) {
             WallClock.sleepUntil(plan.endSecond() + QUIET_SECONDS);
@@ -191,13 +199,23 @@ public final class ShardRun {
                 findings.wrong(),
                 problems);
         List<ShardRecord.Followed> followed = IntStream.range(0, subscribers.size())
-                .mapToObj(index -> followed(records.get(index), subscribers.get(index)))
+                .mapToObj(index -> followed(records.get(index), subscribers.get(index), time))
                 .toList();
+        Map<Long, Long> savedAtMs = tally.savedAtMs();
+        savedAtMs.replaceAll((second, atMs) -> atMs + time.leadMicrosAt(second) / 1000);
         return new ShardRecord(
-                ShardRecord.VERSION, plan, shard, seconds, followed, ledger.refusals(), ackDelaysMs, outcome);
+                ShardRecord.VERSION,
+                plan,
+                shard,
+                seconds,
+                followed,
+                ledger.refusals(),
+                ackDelaysMs,
+                savedAtMs,
+                outcome);
     }
 
-    private ShardRecord.Followed followed(TaskRecord record, Subscriber subscriber) {
+    private ShardRecord.Followed followed(TaskRecord record, Subscriber subscriber, ClusterTime time) {
         List<Long> ends = LongStream.rangeClosed(plan.firstEnd(), Math.min(plan.lastEnd(), subscriber.newestReceived()))
                 .boxed()
                 .toList();
@@ -206,8 +224,13 @@ public final class ShardRun {
                 record.task(),
                 ends.stream().map(record::answer).toList(),
                 ends.stream()
-                        .map(end ->
-                                subscriber.delay(end, (end + dueSeconds) * 1000).toNanos() / 1000)
+                        .map(end -> subscriber
+                                        .delay(
+                                                end,
+                                                (end + dueSeconds) * 1000
+                                                        - Math.round(time.leadMicrosAt(end + dueSeconds) / 1e3))
+                                        .toNanos()
+                                / 1000)
                         .toList());
     }
 

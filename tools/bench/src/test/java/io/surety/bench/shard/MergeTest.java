@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MergeTest {
     private static final long START = 5_000;
-    private static final Plan PLAN = new Plan(4, Profile.MOVING, 60, 300, 20, 3, 0, 4, 8, START, 5, 8, 10, 1);
+    private static final Plan PLAN = new Plan(4, Profile.MOVING, 60, 300, 20, 3, 3, 0, 4, 8, 0, START, 5, 8, 10, 1);
     /** The second in which shard 1 has its first eight plugs refused. */
     private static final long REFUSED = START + 15;
 
@@ -115,6 +115,7 @@ class MergeTest {
                         .toList(),
                 refused ? Map.of(REFUSED, new byte[] {-1}) : Map.of(),
                 Map.of(7L, 10L),
+                Map.of(),
                 new ShardRecord.Outcome(finished, 0, 0, 1, 0, 20, 0, List.of()));
     }
 
