@@ -6,6 +6,7 @@ import io.surety.api.Gateway;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
 import io.surety.api.Redundancy;
+import io.surety.api.Release;
 import io.surety.cluster.Node;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
@@ -13,7 +14,9 @@ import io.surety.platform.sim.Simulation;
 import io.surety.sql.PlanReview;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -28,6 +31,7 @@ public final class SimulatedCluster {
     private final int fanIn;
     private final List<NodeAddress> addresses = new ArrayList<>();
     private final List<Node> gateways = new ArrayList<>();
+    private final Map<Integer, Release> installed = new HashMap<>();
 
     public SimulatedCluster(long seed, int nodes) {
         this(seed, nodes, FileSizes.DEFAULT);
@@ -144,6 +148,11 @@ public final class SimulatedCluster {
         return gateways.get(node).leave();
     }
 
+    /** Has a node's later processes pass for another release, with the formats of this one. The node may be yet to be added. */
+    public void install(int node, Release release) {
+        installed.put(node, release);
+    }
+
     /** Starts a new process on a machine that is down. */
     public void restart(int node) {
         gateways.set(node, boot(node));
@@ -195,6 +204,7 @@ public final class SimulatedCluster {
         List<String> seeds = addresses.stream().map(NodeAddress::peer).toList();
         return Node.start(
                 machine(node).boot(),
-                new NodeSettings(addresses.get(node), seeds, new PlanReview(), fileSizes, fanOut, fanIn));
+                new NodeSettings(addresses.get(node), seeds, new PlanReview(), fileSizes, fanOut, fanIn)
+                        .running(installed.getOrDefault(node, Release.UNNAMED)));
     }
 }

@@ -54,6 +54,11 @@ public interface Gateway {
         return ticket().thenCompose(ticket -> survive(redundancy, ticket));
     }
 
+    CompletableFuture<UpgradeStatus> upgradeStatus();
+
+    /** Raises the cluster to the level of the release that every member runs. No node can go back afterwards. */
+    CompletableFuture<UpgradeStatus> finalizeUpgrade();
+
     CompletableFuture<Manifest> manifest();
 
     /**

@@ -12,7 +12,13 @@ import java.util.List;
  * @param fanIn the most partitions or combiners that it asks side by side. Only tests change it.
  */
 public record NodeSettings(
-        NodeAddress address, List<String> seeds, Replanner replanner, FileSizes fileSizes, int fanOut, int fanIn) {
+        NodeAddress address,
+        List<String> seeds,
+        Replanner replanner,
+        FileSizes fileSizes,
+        int fanOut,
+        int fanIn,
+        Release release) {
     /** Up to seven nodes all deal with each other directly. */
     public static final int FAN_OUT = 6;
 
@@ -21,5 +27,14 @@ public record NodeSettings(
 
     public NodeSettings(NodeAddress address, List<String> seeds, Replanner replanner) {
         this(address, seeds, replanner, FileSizes.DEFAULT, FAN_OUT, FAN_IN);
+    }
+
+    public NodeSettings(
+            NodeAddress address, List<String> seeds, Replanner replanner, FileSizes fileSizes, int fanOut, int fanIn) {
+        this(address, seeds, replanner, fileSizes, fanOut, fanIn, Release.UNNAMED);
+    }
+
+    public NodeSettings running(Release other) {
+        return new NodeSettings(address, seeds, replanner, fileSizes, fanOut, fanIn, other);
     }
 }

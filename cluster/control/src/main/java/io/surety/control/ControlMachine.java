@@ -42,6 +42,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     private static final int OLDEST_FORMAT_VERSION = 2;
 
     private static final int FIRST_FORMAT_WITH_CLOSES = 5;
+    private static final int FIRST_FORMAT_WITH_LEVEL = 7;
 
     private static final int UPDATE = 0;
     private static final int DECIDE = 1;
@@ -50,6 +51,8 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
 
     private static final Codec<StateChange> CHANGE_CODEC = Codec.json(StateChange.class);
     static final Codec<ControlState.Update> UPDATE_CODEC = Codec.json(ControlState.Update.class);
+    private static final Codec<ControlState.Update> EARLIER_UPDATE_CODEC =
+            Codec.jsonBeforeLevels(ControlState.Update.class);
 
     private final WorkerLoop loop;
     private final FeedStore store;
@@ -119,7 +122,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     /** The state that a copied log ends in. */
     public static ControlState stateAfter(ControlState founding, CopiedLog log) {
         byte[] snapshot = log.state();
-        ControlState state = snapshot == null ? founding : founding.apply(UPDATE_CODEC.read(open(snapshot)));
+        ControlState state = snapshot == null ? founding : founding.apply(stateIn(snapshot[0], open(snapshot)));
         for (byte[] command : log.commands().values()) {
             ByteReader in = open(command);
             int kind = in.getByte();
@@ -134,7 +137,8 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         if (kind == CHANGE && in.getSigned() != state.version()) {
             return null;
         }
-        ControlState.Update update = kind == CHANGE ? CHANGE_CODEC.read(in).after(state.map()) : UPDATE_CODEC.read(in);
+        ControlState.Update update =
+                kind == CHANGE ? CHANGE_CODEC.read(in).after(state.map()) : EARLIER_UPDATE_CODEC.read(in);
         return update.follows(state) ? update : null;
     }
 
@@ -200,6 +204,10 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
             }
             return take(decisions);
         }
+        if (kind != UPDATE && kind != CHANGE) {
+            throw new IllegalStateException(
+                    "the control log has a command of kind " + kind + ", which this release cannot read");
+        }
         ControlState.Update update = updateOf(state, kind, in);
         if (update == null) {
             return false;
@@ -231,7 +239,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     @Override
     public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
         ByteReader in = open(snapshot);
-        ClusterMap map = state.apply(UPDATE_CODEC.read(in)).map();
+        ClusterMap map = state.apply(stateIn(snapshot[0], in)).map();
         if (deleted || map.version() < state.map().version()) {
             return CompletableFuture.completedFuture(false);
         }
@@ -248,7 +256,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     @Override
     public void restore(byte[] snapshot) {
         ByteReader in = open(snapshot);
-        adopt(UPDATE_CODEC.read(in));
+        adopt(stateIn(snapshot[0], in));
         for (Decided entry : decided.values()) {
             entry.through = in.getSigned();
         }
@@ -320,6 +328,10 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
 
     private Decided of(FeedId feed) {
         return Objects.requireNonNull(decided.get(feed.toString()), feed::toString);
+    }
+
+    static ControlState.Update stateIn(int version, ByteReader in) {
+        return (version < FIRST_FORMAT_WITH_LEVEL ? EARLIER_UPDATE_CODEC : UPDATE_CODEC).read(in);
     }
 
     private static ByteReader open(byte[] stored) {

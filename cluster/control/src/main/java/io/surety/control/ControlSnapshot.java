@@ -78,8 +78,7 @@ public record ControlSnapshot(byte[] bytes, SortedMap<String, Long> decided) {
 
     /** It follows the format's version. */
     private static ControlState.Update readState(ByteReader snapshot) {
-        var _ = snapshot.getByte();
-        return ControlMachine.UPDATE_CODEC.read(snapshot);
+        return ControlMachine.stateIn(snapshot.getByte(), snapshot);
     }
 
     public static CompletableFuture<ControlSnapshot> of(ControlMachine machine) {

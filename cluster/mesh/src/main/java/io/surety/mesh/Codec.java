@@ -13,6 +13,9 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
 /** How one type of message is written and read. */
 public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
@@ -29,17 +32,32 @@ public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T>
     public static final Codec<Boolean> BOOLEAN = new Codec<>(ByteWriter::putBoolean, ByteReader::getBoolean);
     public static final Codec<Span> SPAN = new Codec<>((out, span) -> span.write(out), Span::read);
 
-    /** For small records. Readings, counts and rows have binary forms of their own. */
+    /**
+     * For small records. Readings, counts and rows have binary forms of their own. An unknown field is refused: this node
+     * would act without it, and erase it.
+     */
     public static <T> Codec<T> json(Class<T> type) {
-        return new Codec<>(
-                (out, value) -> out.putBytes(Json.MAPPER.writeValueAsBytes(value)),
-                in -> readJson(in.getBytes(), type));
+        return json(type, Json.MAPPER.reader().with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
     }
 
-    private static <T> T readJson(byte[] json, Class<T> type) {
+    /** For what a release before 0.4.0 stored, whose unknown fields are those that have been given up since. */
+    public static <T> Codec<T> jsonBeforeLevels(Class<T> type) {
+        return json(type, Json.MAPPER.reader());
+    }
+
+    private static <T> Codec<T> json(Class<T> type, ObjectReader reader) {
+        return new Codec<>(
+                (out, value) -> out.putBytes(Json.MAPPER.writeValueAsBytes(value)),
+                in -> readJson(reader, in.getBytes(), type));
+    }
+
+    private static <T> T readJson(ObjectReader reader, byte[] json, Class<T> type) {
         try {
-            return Optional.ofNullable(Json.MAPPER.readValue(json, type))
+            return Optional.ofNullable(reader.forType(type).<T>readValue(json))
                     .orElseThrow(() -> new MalformedBytesException("null is no " + type.getSimpleName()));
+        } catch (UnrecognizedPropertyException e) {
+            throw new MalformedBytesException("a " + type.getSimpleName() + " has the field '" + e.getPropertyName()
+                    + "', which this release does not know; a later one wrote it");
         } catch (JacksonException e) {
             throw new MalformedBytesException("not a " + type.getSimpleName() + ": " + e.getOriginalMessage());
         }
@@ -56,6 +74,16 @@ public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T>
             // Records check their own fields.
             throw new MalformedBytesException(e.toString());
         }
+    }
+
+    /** Reads a whole message. Bytes that are left over are a later release's, and must not be passed over. */
+    public T readAll(ByteReader in) {
+        T value = read(in);
+        if (in.remaining() > 0) {
+            throw new MalformedBytesException(
+                    "a message ends in " + in.remaining() + " bytes that this release does not know");
+        }
+        return value;
     }
 
     public Codec<List<T>> list() {
@@ -99,6 +127,6 @@ public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T>
     }
 
     public T decode(byte[] bytes) {
-        return read(new ByteReader(bytes));
+        return readAll(new ByteReader(bytes));
     }
 }

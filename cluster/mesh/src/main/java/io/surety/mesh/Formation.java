@@ -2,6 +2,7 @@ package io.surety.mesh;
 
 import io.surety.api.NodeAddress;
 import io.surety.api.Redundancy;
+import io.surety.api.Release;
 import io.surety.api.WrongStartException;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
@@ -31,7 +32,10 @@ public final class Formation {
     private static final Logger LOG = LoggerFactory.getLogger(Formation.class);
     private static final String FILE = "identity";
 
-    /** This file is read first and written at every start, so its version keeps earlier releases off the whole directory. */
+    /**
+     * This file is read first and written at every start. Its version keeps the releases before levels off the whole
+     * directory, and its level keeps off the others that cannot read it.
+     */
     private static final int FORMAT_VERSION = 5;
 
     private static final int FIRST_WITH_LINEAGE = 3;
@@ -79,6 +83,11 @@ public final class Formation {
         messenger.handle(Messenger.Kind.IDENTITY, this::onAnswer);
         messenger.onInvitation(this::acceptInvitation);
         messenger.onLeftBehind(this::leftBehind);
+        messenger.level().onRise(() -> {
+            if (identity != null) {
+                store();
+            }
+        });
         messenger.onOtherVersion((clusterId, node) -> {
             if (gate != null) {
                 gate.noteAnotherRelease(clusterId, node);
@@ -101,7 +110,8 @@ public final class Formation {
                 throw new WrongStartException("this data directory belongs to node " + owner + ", not "
                         + messenger.self().id());
             }
-            Identity read = CODEC.decode(in.getRaw(in.remaining()));
+            messenger.level().reach(levelOf(stored), "its directory");
+            Identity read = codecOf(stored).read(in);
             predatesLineage = stored.version() < FIRST_WITH_LINEAGE;
             lastWrite = predatesLineage ? upgraded : lastWrite;
             Identity last = stored.version() == OLDEST_FORMAT_VERSION ? read.undated() : read;
@@ -138,9 +148,22 @@ public final class Formation {
         if (stored == null) {
             return null;
         }
+        Level.require(Release.UNNAMED, levelOf(stored), "the directory");
         ByteReader in = new ByteReader(stored.content());
         var _ = in.getString();
-        return CODEC.read(in);
+        return codecOf(stored).read(in);
+    }
+
+    /** It can be read whatever a later level has made of the JSON before it. */
+    private static int levelOf(CheckedFile.Versioned stored) {
+        ByteReader in = new ByteReader(stored.content());
+        var _ = in.getString();
+        var _ = in.getBytes();
+        return stored.version() < FORMAT_VERSION ? Release.FIRST_LEVEL : in.getCount(Integer.MAX_VALUE);
+    }
+
+    private static Codec<Identity> codecOf(CheckedFile.Versioned stored) {
+        return stored.version() < FORMAT_VERSION ? Codec.jsonBeforeLevels(Identity.class) : CODEC;
     }
 
     /** Safe on any loop. */
@@ -167,13 +190,7 @@ public final class Formation {
         Identity changed = told.unconfirmed().isEmpty() ? told : told.confirmedBy(messenger.addressesHeard());
         if (!changed.equals(identity)) {
             encoded = CODEC.encode(changed);
-            byte[] content = stored();
-            Loop loop = platform.mainLoop();
-            lastWrite = Async.then(
-                    loop,
-                    lastWrite,
-                    _ -> Async.map(loop, CheckedFile.write(platform.disk(), FILE, FORMAT_VERSION, content), _ -> true));
-            loop.when(lastWrite, _ -> {});
+            store();
             announce(changed);
         }
         return lastWrite.copy();
@@ -209,6 +226,7 @@ public final class Formation {
         Loop loop = platform.mainLoop();
         CompletableFuture<Boolean> agreed = founding.agree(nodes, () -> {
             LOG.info("forming a cluster of {} nodes", nodes.size());
+            messenger.level().reach(messenger.level().release().level(), "its cluster");
             loop.when(update(Identity.founding(clusterId.getAsLong(), singleMachine, nodes, redundancy)), _ -> {});
         });
         return Async.then(loop, agreed, _ -> lastWrite.copy());
@@ -222,10 +240,21 @@ public final class Formation {
         }
     }
 
+    private void store() {
+        byte[] content = stored();
+        Loop loop = platform.mainLoop();
+        lastWrite = Async.then(
+                loop,
+                lastWrite,
+                _ -> Async.map(loop, CheckedFile.write(platform.disk(), FILE, FORMAT_VERSION, content), _ -> true));
+        loop.when(lastWrite, _ -> {});
+    }
+
     private byte[] stored() {
         return new ByteWriter()
                 .putString(messenger.self().id())
                 .putRaw(encoded, 0, encoded.length)
+                .putVarint(messenger.level().value())
                 .toBytes();
     }
 
@@ -300,7 +329,9 @@ public final class Formation {
                     Network.Lane.URGENT,
                     Messenger.Kind.IDENTITY,
                     out -> ADDRESSES.write(
-                            out.putRaw(encoded, 0, encoded.length)
+                            out.putLong(identity().clusterId())
+                                    .putVarint(messenger.level().value())
+                                    .putRaw(encoded, 0, encoded.length)
                                     .putBoolean(messenger.reliesOnMemory())
                                     .putBoolean(messenger.generation().joined()),
                             messenger.addressesHeard()));
@@ -308,6 +339,11 @@ public final class Formation {
     }
 
     private void onAnswer(String from, ByteReader answer) {
+        long clusterId = answer.getLong();
+        int level = answer.getCount(Integer.MAX_VALUE);
+        if (identity == null && (gate == null || gate.stored().clusterId() == clusterId)) {
+            messenger.level().reach(level, "its cluster");
+        }
         Identity theirs = CODEC.read(answer);
         boolean fromMemory = answer.getBoolean();
         boolean joined = answer.getBoolean();

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Agrees who forms a new cluster. A founder needs a promise from every listed node, and a node promises itself to one
@@ -35,6 +36,10 @@ final class Founding {
         final long deadlineMs;
         final Set<String> promised = new HashSet<>();
         boolean taken;
+
+        /** A node whose release has another level than this one's. */
+        @Nullable
+        String unlike;
 
         Attempt(List<NodeAddress> nodes, long deadlineMs) {
             this.nodes =
@@ -73,6 +78,12 @@ final class Founding {
                 throw new SuretyException(
                         ErrorCode.CONFLICT,
                         "a listed node already belongs to a cluster, and a cluster is formed only once");
+            }
+            if (attempt.unlike != null) {
+                throw new SuretyException(
+                        ErrorCode.CONFLICT,
+                        "node " + attempt.unlike + " runs another release than node "
+                                + messenger.self().id() + "; a cluster is formed on one");
             }
             if (attempt.promised.size() < nodes.size() || nowMs() >= attempt.deadlineMs) {
                 return null;
@@ -141,7 +152,7 @@ final class Founding {
                     from,
                     Network.Lane.URGENT,
                     Messenger.Kind.PROMISE,
-                    out -> out.putLong(id).putBoolean(taken));
+                    out -> out.putLong(id).putBoolean(taken).putVarint(ownLevel()));
         }
     }
 
@@ -150,11 +161,16 @@ final class Founding {
         Attempt attempt = attempts.get(id);
         if (attempt != null) {
             attempt.taken |= answer.getBoolean();
+            attempt.unlike = answer.getVarint() == ownLevel() ? attempt.unlike : from;
             if (attempt.promised.add(from) && attempt.promised.size() == 1 && !attempt.taken) {
                 ask(id, attempt);
             }
             waiters.wake();
         }
+    }
+
+    private int ownLevel() {
+        return messenger.level().release().level();
     }
 
     private long nowMs() {

@@ -1,6 +1,7 @@
 package io.surety.mesh;
 
 import io.surety.api.NodeAddress;
+import io.surety.api.Release;
 import io.surety.platform.Clock;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
@@ -63,6 +64,7 @@ public final class Messenger {
     private final GenerationFile generations;
     private final Generation generation;
     private final Holders holders;
+    private final Level level;
     private @Nullable Identity identity;
     private @Nullable ByteWriter outgoing;
     private Consumer<String> onInvitation = _ -> {};
@@ -72,10 +74,11 @@ public final class Messenger {
     private long listedHere = Envelope.NOTHING;
     private long nextVersionWarningMs = Long.MIN_VALUE;
 
-    public Messenger(Platform platform, NodeAddress self) {
+    public Messenger(Platform platform, NodeAddress self, Release release) {
         this.network = platform.network();
         this.clock = platform.clock();
         this.self = self;
+        this.level = new Level(release);
         this.generations = new GenerationFile(platform);
         this.generation = new Generation(platform, self.id(), generations);
         this.holders = new Holders(clock, generations);
@@ -83,6 +86,10 @@ public final class Messenger {
 
     public NodeAddress self() {
         return self;
+    }
+
+    Level level() {
+        return level;
     }
 
     Generation generation() {
@@ -193,7 +200,8 @@ public final class Messenger {
                         reliesOnMemory() ? listedHere : Envelope.NOTHING,
                         identity != null && kind == Kind.CONSENSUS
                                 ? holders.floorsFor(node, identity.controllers())
-                                : Collections.emptySortedMap())
+                                : Collections.emptySortedMap(),
+                        level.value())
                 .write(out);
         body.accept(out);
         if (out.size() > Network.MAX_MESSAGE_BYTES) {
@@ -240,6 +248,10 @@ public final class Messenger {
             }
         } else if (identity.clusterId() == envelope.clusterId()
                 && !identity.removed().contains(envelope.from())) {
+            // The directory of a process that has yet to join may be of a history that was given up.
+            if (envelope.level() > level.value() && envelope.joined()) {
+                level.reach(envelope.level(), "its cluster");
+            }
             if (kind == Kind.NOT_THE_HOLDER) {
                 onNotTheHolder(envelope.joined(), in);
             } else {

@@ -107,6 +107,10 @@ public final class Peers {
         return messenger.generation();
     }
 
+    public Level level() {
+        return messenger.level();
+    }
+
     /** How many neighbours a node has, and how many children in a tree. */
     public int fanOut() {
         return fanOut;

@@ -106,7 +106,7 @@ final class Responder {
         try {
             Async.when(
                     loop,
-                    service.handler.apply(method.request().read(message)),
+                    service.handler.apply(method.request().readAll(message)),
                     reply -> reply(from, id, method, reply),
                     refusal -> refuse(from, id, refusal));
         } catch (SuretyException refusal) {
@@ -119,7 +119,7 @@ final class Responder {
     /** The caller may then turn to another node at once. */
     static SuretyException malformed(String message, MalformedBytesException cause) {
         LOG.warn("{} is malformed", message, cause);
-        return SuretyException.unavailable(message + " is malformed");
+        return SuretyException.unavailable(message + " is malformed: " + cause.getMessage());
     }
 
     /** A reply that is too large must not halt this node, or the caller would halt each replica in turn. */

@@ -46,7 +46,7 @@ public final class Rpc {
         void complete(ByteReader reply) {
             try {
                 if (reply.getBoolean()) {
-                    result.complete(codec.read(reply));
+                    result.complete(codec.readAll(reply));
                 } else {
                     result.completeExceptionally(
                             new SuretyException(CODES[reply.getCount(CODES.length - 1)], reply.getString()));

@@ -2,6 +2,7 @@ package io.surety.mesh;
 
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
+import io.surety.api.Release;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import io.surety.platform.sim.SimulatedMachine;
@@ -71,7 +72,7 @@ public final class Mesh {
     }
 
     private Node start(Platform platform, NodeAddress self) {
-        Messenger messenger = new Messenger(platform, self);
+        Messenger messenger = new Messenger(platform, self, Release.UNNAMED);
         messenger.identify(Identity.founding(1, false, addresses));
         messenger.listen();
         ClusterClock clock = new ClusterClock(platform.clock());

@@ -84,8 +84,8 @@ class RpcTest {
         var badReply = caller.call("n1", new Method<>("zeros", Network.Lane.BULK, Codec.LONG, Codec.DOUBLE), 0L);
 
         mesh.simulation.runFor(50);
-        assertThat(badRequest.exceptionNow()).hasMessage("the request from n0 is malformed");
-        assertThat(badReply.exceptionNow()).hasMessage("the reply from n1 is malformed");
+        assertThat(badRequest.exceptionNow()).hasMessageStartingWith("the request from n0 is malformed");
+        assertThat(badReply.exceptionNow()).hasMessageStartingWith("the reply from n1 is malformed");
     }
 
     @Test

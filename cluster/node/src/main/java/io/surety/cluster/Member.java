@@ -25,6 +25,7 @@ import io.surety.control.catalog.StreamEntry;
 import io.surety.control.controller.ControlReplica;
 import io.surety.control.history.Witness;
 import io.surety.control.view.ControlView;
+import io.surety.control.view.Upgrades;
 import io.surety.dataflow.feed.FeedStore;
 import io.surety.dataflow.host.Guards;
 import io.surety.dataflow.host.Lacks;
@@ -71,6 +72,7 @@ final class Member {
     private final Witness witness;
     private final ClientRequests requests;
     private final WebhookProgress webhookProgress;
+    private final Upgrades upgrades;
     private @Nullable ControlReplica controlReplica;
     private long standbyVersion = -1;
     private boolean sweptDisk;
@@ -101,6 +103,7 @@ final class Member {
                 new Lacks());
         this.requests = new ClientRequests(services);
         this.webhookProgress = new WebhookProgress(services);
+        this.upgrades = new Upgrades(links, control);
         this.replicas = new Replicas(
                 services, new Inquests(services, (stream, batch) -> requests.ingest(stream, 0, batch, null)));
         this.witness = new Witness(links, refusals, () -> formation.identity().nodes());
@@ -136,6 +139,10 @@ final class Member {
 
     NodeServices services() {
         return services;
+    }
+
+    Upgrades upgrades() {
+        return upgrades;
     }
 
     WebhookProgress webhookProgress() {

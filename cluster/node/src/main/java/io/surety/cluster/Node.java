@@ -18,6 +18,7 @@ import io.surety.api.ResultQuery;
 import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
+import io.surety.api.UpgradeStatus;
 import io.surety.api.Waited;
 import io.surety.api.Webhooks;
 import io.surety.backup.CaptureFiles;
@@ -72,7 +73,7 @@ public final class Node implements Gateway {
         this.platform = platform;
         this.loop = platform.mainLoop();
         this.batches = new BatchQueue("node " + settings.address().id(), loop, platform.clock());
-        this.messenger = new Messenger(platform, settings.address());
+        this.messenger = new Messenger(platform, settings.address(), settings.release());
         this.formation = new Formation(platform, messenger, settings.seeds());
         this.settings = settings;
         this.backupSteps = new StepServer(platform);
@@ -84,6 +85,8 @@ public final class Node implements Gateway {
     public static Node start(Platform platform, NodeSettings settings) {
         ControlState last = FullDisk.isFull(platform.disk()) ? new MapFile(platform).state() : null;
         if (last != null) {
+            // It refuses a directory of another level, from which nothing may be deleted.
+            var _ = Formation.storedOn(platform.disk());
             FullDisk.makeRoom(
                     platform.disk(), settings.address().id(), last.map().feeds(), last.map()::replicasOf);
         }
@@ -121,6 +124,16 @@ public final class Node implements Gateway {
     @Override
     public CompletableFuture<Void> survive(Redundancy redundancy, Ticket ticket) {
         return done(serve(requests -> requests.survive(redundancy, ticket)));
+    }
+
+    @Override
+    public CompletableFuture<UpgradeStatus> upgradeStatus() {
+        return serve(_ -> member().upgrades().status());
+    }
+
+    @Override
+    public CompletableFuture<UpgradeStatus> finalizeUpgrade() {
+        return serve(_ -> member().upgrades().finalizeUpgrade());
     }
 
     @Override

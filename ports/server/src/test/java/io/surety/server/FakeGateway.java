@@ -16,11 +16,13 @@ import io.surety.api.PastQuery;
 import io.surety.api.RecordReport;
 import io.surety.api.Redundancy;
 import io.surety.api.Refusals;
+import io.surety.api.Release;
 import io.surety.api.ResultQuery;
 import io.surety.api.ResultsGoneException;
 import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
+import io.surety.api.UpgradeStatus;
 import io.surety.api.Waited;
 import io.surety.api.Webhooks;
 import io.surety.platform.HeapBudget;
@@ -426,6 +428,17 @@ final class FakeGateway implements Gateway {
     @Override
     public CompletableFuture<Ticket.Since> since(Ticket ticket) {
         return completedFuture(new Ticket.Since(new Applied(List.of(), List.of()), null));
+    }
+
+    @Override
+    public CompletableFuture<UpgradeStatus> upgradeStatus() {
+        return CompletableFuture.completedFuture(
+                new UpgradeStatus(1, List.of(new UpgradeStatus.Member("n1", Release.UNNAMED)), null));
+    }
+
+    @Override
+    public CompletableFuture<UpgradeStatus> finalizeUpgrade() {
+        return upgradeStatus();
     }
 
     @Override

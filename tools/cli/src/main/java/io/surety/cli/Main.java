@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             TrainCommand.class,
             SurviveCommand.class,
+            UpgradeCommand.class,
             DrainCommand.class,
             RemoveCommand.class,
             BackupCommand.class,

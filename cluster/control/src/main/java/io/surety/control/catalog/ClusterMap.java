@@ -1,9 +1,12 @@
 package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
 import io.surety.api.Redundancy;
+import io.surety.api.Release;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.Manifest;
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param resumptions oldest first
  * @param pushedBack by stream id, why it takes no readings for now
  * @param decisions the controller's most recent, oldest first
+ * @param level see {@link Release}
  */
 public record ClusterMap(
         long version,
@@ -56,7 +60,8 @@ public record ClusterMap(
         CatalogHistory history,
         @JsonAlias("eras") List<Resumption> resumptions,
         List<ClusterStatus.Decision> decisions,
-        Backups backups) {
+        Backups backups,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int level) {
     private static final int NODES_TO_SPARE_CONTROL = 128;
 
     /** A map that was stored in format 2 has no history. Every node has restarted since, and so knows all members. */
@@ -70,6 +75,7 @@ public record ClusterMap(
         resumptions = Objects.requireNonNullElse(resumptions, List.of());
         pushedBack = Objects.requireNonNullElseGet(pushedBack, TreeMap::new);
         backups = Objects.requireNonNullElse(backups, Backups.NONE);
+        level = Math.max(level, Release.FIRST_LEVEL);
     }
 
     public Optional<StreamEntry> stream(String name) {

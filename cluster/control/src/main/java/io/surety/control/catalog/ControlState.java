@@ -2,6 +2,7 @@ package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.api.ClockState;
+import io.surety.api.Release;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.mesh.ClusterClock;
@@ -98,7 +99,8 @@ public record ControlState(
                 CatalogHistory.empty(identity.founders().size()),
                 List.of(),
                 List.of(),
-                Backups.NONE);
+                Backups.NONE,
+                Release.FIRST_LEVEL);
         return new ControlState(
                 0, map, new TreeMap<>(), new TreeMap<>(), Attendance.FULL, new TreeMap<>(), new TreeMap<>(), List.of());
     }

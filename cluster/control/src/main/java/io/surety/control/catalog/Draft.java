@@ -58,6 +58,7 @@ public final class Draft {
     private CatalogHistory history;
     private @Nullable KeptEntry kept;
     private List<SideGroup> sessions;
+    private int level;
     private long lastId;
     private long version;
 
@@ -89,6 +90,7 @@ public final class Draft {
         history = map.history();
         kept = map.kept();
         sessions = map.sessions();
+        level = map.level();
         lastId = map.lastId();
         version = base.version() + 1;
     }
@@ -286,6 +288,10 @@ public final class Draft {
         redundancy = wanted;
     }
 
+    public void raiseLevel(int reached) {
+        level = Math.max(level, reached);
+    }
+
     public Attendance attendance() {
         return attendance;
     }
@@ -480,6 +486,7 @@ public final class Draft {
                 history,
                 List.copyOf(resumptions),
                 List.copyOf(decisions),
-                backups);
+                backups,
+                level);
     }
 }

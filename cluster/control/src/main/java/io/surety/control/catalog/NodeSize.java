@@ -1,10 +1,12 @@
 package io.surety.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.surety.api.NodeAddress;
 import io.surety.platform.Platform;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -12,7 +14,13 @@ import java.util.stream.Collectors;
  *
  * @param affinity the cores of its host that it may run on, which a quota can make more than it has; none if not known
  */
-public record NodeSize(long heapBytes, double cores, BitSet affinity) {
+public record NodeSize(
+        long heapBytes, double cores, @JsonIgnore BitSet affinity) {
+    /** Its JSON, which only a restore uses, leaves the affinity unknown. */
+    public NodeSize {
+        affinity = Objects.requireNonNullElseGet(affinity, BitSet::new);
+    }
+
     private static final NodeSize UNKNOWN = new NodeSize(Long.MAX_VALUE, Double.MAX_VALUE);
 
     NodeSize(long heapBytes, double cores) {

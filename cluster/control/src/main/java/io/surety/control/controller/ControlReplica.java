@@ -23,6 +23,7 @@ import io.surety.control.history.History;
 import io.surety.control.lineage.JoinCalls;
 import io.surety.control.removal.Order;
 import io.surety.control.view.ControlView;
+import io.surety.control.view.Upgrades;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedStore;
@@ -211,6 +212,7 @@ public final class ControlReplica {
         office.serve(ControlCalls.REMOVE_NODES, order -> controller().remove(order));
         office.serve(ControlCalls.DRAIN, order -> controller().drain(order));
         office.serve(ControlCalls.SURVIVE, order -> controller().survive(order));
+        office.serve(Upgrades.FINALIZE, order -> controller().editMembers(order::applyTo));
         office.serve(ControlCalls.DELETE_TASK, order -> controller().deleteTask(order));
         office.serve(
                 ControlCalls.DELETE_STREAM,

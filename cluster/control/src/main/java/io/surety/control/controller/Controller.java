@@ -329,6 +329,8 @@ public final class Controller {
 
     private Draft draftAt(long nowMs) {
         Draft draft = new Draft(replica.state(), nowMs);
+        // That of a new or restored cluster, or one whose commit a removal gave up.
+        draft.raiseLevel(links.peers().level().value());
         if (isResumptionDue()) {
             if (replica.followsAStopOfAll()) {
                 Doubts.noteStop(draft, replica.returnIsDeclared());

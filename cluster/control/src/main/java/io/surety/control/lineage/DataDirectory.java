@@ -123,7 +123,10 @@ final class DataDirectory {
         } else if (formation.predatesLineage()) {
             byte[] earlier = CheckedFile.read(disk, EARLIER_FILE, EARLIER_FORMAT_VERSION);
             var _ = note(Lineage.beginning(Token.NONE, false)
-                    .inUseSince(earlier == null ? 0 : Codec.json(Earlier.class).decode(earlier).firstVersion));
+                    .inUseSince(
+                            earlier == null
+                                    ? 0
+                                    : Codec.jsonBeforeLevels(Earlier.class).decode(earlier).firstVersion));
         }
     }
 

@@ -76,7 +76,8 @@ public record MapPatch(
                             history.deleted()),
                     map.resumptions(),
                     decisions,
-                    map.backups());
+                    map.backups(),
+                    map.level());
         }
     }
 

@@ -24,8 +24,11 @@ final class MapStore {
     /** Its order names no emptied nodes. */
     private static final int OLDEST_VERSION = 1;
 
+    private static final int FIRST_WITH_LEVEL = 3;
+
     private static final int MOST_CHANGES = 128;
     private static final Codec<Whole> WHOLE = Codec.json(Whole.class);
+    private static final Codec<Whole> EARLIER = Codec.jsonBeforeLevels(Whole.class);
     private static final Codec<Change> CHANGE = Codec.json(Change.class);
 
     /** @param edition random, and repeated in its changes. Those of earlier editions are left until they are overwritten. */
@@ -50,7 +53,9 @@ final class MapStore {
     /** A damaged change ends the state there, as a crash before its write would have. */
     static MapFile.Content read(Disk disk) {
         CheckedFile.Versioned stored = CheckedFile.read(disk, FILE, OLDEST_VERSION, FORMAT_VERSION);
-        Whole whole = stored == null ? new Whole(null, null, 0) : WHOLE.decode(stored.content());
+        Whole whole = stored == null
+                ? new Whole(null, null, 0)
+                : (stored.version() < FIRST_WITH_LEVEL ? EARLIER : WHOLE).decode(stored.content());
         ControlState state = whole.state;
         for (int number = 0; state != null && number < MOST_CHANGES; number++) {
             byte[] bytes = CheckedFile.read(disk, CHANGES + number, FORMAT_VERSION);

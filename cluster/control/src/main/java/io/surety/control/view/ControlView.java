@@ -400,6 +400,9 @@ public final class ControlView implements FeedDirectory, Joining.Control {
                 haltKnowing(update.map().removed());
                 return;
             }
+            if (update.map() != null) {
+                links.peers().level().reach(update.map().level(), "its cluster");
+            }
             state = state.apply(update);
             decisionsRead.follow(state.marks().keySet(), isRemoving());
             links.rpc().askLast(state.attendance().cold());

@@ -23,6 +23,7 @@ import io.surety.server.webhook.Receivers;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +116,7 @@ public final class Endpoints {
                         MAX_DOCUMENT_BYTES,
                         _ -> control.status()),
                 open("/health", _ -> health.get()),
+                open("/live", _ -> CompletableFuture.completedFuture(Reply.ok(Map.of("live", true)))),
                 endpoint(GET, "/v1/record", record::get, "from", "until"),
                 endpoint(GET, "/metrics", _ -> metrics.get()),
                 endpoint(GET, "/v1/tasks/NAME", new TaskCall(gateway)::get),
@@ -140,6 +142,11 @@ public final class Endpoints {
                 endpoint(DELETE, "/v1/refused", refused::delete, "through"),
                 endpoint(POST, "/v1/cluster", control::form),
                 endpoint(POST, "/v1/survive", control::survive),
+                endpoint(GET, "/v1/upgrade", _ -> gateway.upgradeStatus().thenApply(Reply::ok)),
+                endpoint(
+                        POST,
+                        "/v1/upgrade/finalize",
+                        _ -> gateway.finalizeUpgrade().thenApply(Reply::ok)),
                 endpoint(POST, "/v1/backup/NAME", new BackupCall(gateway, compiler)::post),
                 endpoint(POST, "/v1/nodes/NAME/drain", request -> control.drainNode(request, true)),
                 endpoint(DELETE, "/v1/nodes/NAME/drain", request -> control.drainNode(request, false)),

@@ -21,6 +21,7 @@ import io.surety.api.ResultQuery;
 import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
+import io.surety.api.UpgradeStatus;
 import io.surety.api.Waited;
 import io.surety.api.Webhooks;
 import io.surety.platform.HeapBudget;
@@ -168,6 +169,16 @@ public final class MeteredGateway implements Gateway {
     @Override
     public CompletableFuture<Ticket.Since> since(Ticket ticket) {
         return node.since(ticket);
+    }
+
+    @Override
+    public CompletableFuture<UpgradeStatus> upgradeStatus() {
+        return node.upgradeStatus();
+    }
+
+    @Override
+    public CompletableFuture<UpgradeStatus> finalizeUpgrade() {
+        return node.finalizeUpgrade();
     }
 
     @Override
