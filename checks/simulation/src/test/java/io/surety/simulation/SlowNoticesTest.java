@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
@@ -72,7 +73,7 @@ class SlowNoticesTest {
     @Test
     void norDoesOneThatAlsoNamesAClosedSecond() {
         runUntil(dueMs - 2_300);
-        var _ = live.cluster.gateway(0).senderWaits(route.id(), 0, List.of(slide - 5, slide));
+        var _ = live.cluster.gateway(0).senderWaits(route.id(), 0, List.of(slide - 5, slide), HoldUp.UNTOLD);
         runUntil(dueMs + 100);
 
         assertThat(send()).isEqualTo(Verdict.LATE);
@@ -81,10 +82,71 @@ class SlowNoticesTest {
     @Test
     void aNoticeForEveryPartitionKeepsASecondOpen() {
         runUntil(dueMs - 700);
-        var _ = live.cluster.gateway(0).senderWaits(route.id(), Message.Waiting.EVERY_PARTITION, List.of(slide));
+        var _ = live.cluster
+                .gateway(0)
+                .senderWaits(route.id(), Message.Waiting.EVERY_PARTITION, List.of(slide), HoldUp.UNTOLD);
         runUntil(dueMs + 1_000);
 
         assertThat(send()).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    void aSecondClosesAsSoonAsItsSenderHasCaughtUp() {
+        runUntil(dueMs - 700);
+        tell(List.of(slide), HoldUp.begun(7));
+        runUntil(dueMs + 300);
+        assertThat(send(slide, 1)).isEqualTo(Verdict.SAVED);
+        tell(List.of(), HoldUp.ended(7));
+        live.simulation.runFor(60);
+
+        assertThat(send(slide, 2)).isEqualTo(Verdict.LATE);
+    }
+
+    @Test
+    void butNotWhileAnotherIsHeldUp() {
+        runUntil(dueMs - 700);
+        tell(List.of(slide), HoldUp.begun(7));
+        tell(List.of(slide), HoldUp.begun(8));
+        tell(List.of(), HoldUp.ended(7));
+        runUntil(dueMs + 1_000);
+
+        assertThat(send()).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    void stragglersThatWereOfferedOnceItWasDueKeepNoSecondOpen() {
+        for (long atMs = dueMs - 400; atMs < dueMs + 500; atMs += 250) {
+            runUntil(atMs);
+            tell(List.of(slide), new HoldUp(7, Math.max(dueMs, atMs)));
+        }
+
+        assertThat(send()).isEqualTo(Verdict.LATE);
+    }
+
+    @Test
+    void aSenderThatHasPassedOneSecondIsStillAwaitedInTheNext() {
+        runUntil(dueMs - 700);
+        tell(List.of(slide), HoldUp.begun(7));
+        runUntil(dueMs + 100);
+        tell(List.of(slide), HoldUp.begun(7));
+        runUntil(dueMs + 1_500);
+        tell(List.of(), new HoldUp(7, dueMs));
+        runUntil(dueMs + 2_500);
+
+        assertThat(List.of(send(slide, 1), send(slide + 1, 1))).containsExactly(Verdict.LATE, Verdict.SAVED);
+    }
+
+    @Test
+    void aSenderThatIsHeldUpWithClosedSecondsKeepsNoOtherOpen() {
+        runUntil(dueMs - 700);
+        tell(List.of(slide - 5), HoldUp.begun(7));
+        runUntil(dueMs + 100);
+
+        assertThat(send()).isEqualTo(Verdict.LATE);
+    }
+
+    private void tell(List<Long> slides, HoldUp holdUp) {
+        var _ = live.cluster.gateway(0).senderWaits(route.id(), 0, slides, holdUp);
     }
 
     private void runUntil(long timeMs) {
@@ -92,12 +154,16 @@ class SlowNoticesTest {
     }
 
     private void giveNotice() {
-        var _ = live.cluster.gateway(0).senderWaits(route.id(), 0, List.of(slide));
+        var _ = live.cluster.gateway(0).senderWaits(route.id(), 0, List.of(slide), HoldUp.UNTOLD);
     }
 
     private Verdict send() {
+        return send(slide, 1);
+    }
+
+    private Verdict send(long second, int msBeforeItsEnd) {
         ReadingBatch batch = new ReadingBatch(route.schema(), 1);
-        batch.longs(route.schema().timeColumn())[batch.addRow()] = slide * 1000 - 1;
+        batch.longs(route.schema().timeColumn())[batch.addRow()] = second * 1000 - msBeforeItsEnd;
         return live.simulation
                 .await(live.cluster.gateway(0).ingest(route.id(), 0, batch.encode()))
                 .of(0);

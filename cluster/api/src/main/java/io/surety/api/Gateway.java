@@ -1,6 +1,7 @@
 package io.surety.api;
 
 import io.surety.platform.HeapBudget;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
@@ -142,7 +143,7 @@ public interface Gateway {
     }
 
     /** Notes that a sender is held up with a partition's readings of these slides. Under {@code outage} they stay open for a while. */
-    CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides);
+    CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides, HoldUp holdUp);
 
     /** Notes that a sender was turned away with readings that nobody has read. Under {@code outage} no slide closes for a while. */
     CompletableFuture<Void> senderTurnedAway(String stream);

@@ -1,5 +1,6 @@
 package io.surety.api;
 
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.Sighting;
 
 /** Since when a batch may have waited. Its sender may have been told `future` by another node meanwhile. */
@@ -16,8 +17,13 @@ public sealed interface Waited {
      * As its sender says.
      *
      * @param whole whether the sender had all of its rows by then
+     * @param holdUp the id of the sender's {@link HoldUp}
      */
-    record OnTheWay(Sighting since, boolean whole) implements Waited {}
+    record OnTheWay(Sighting since, boolean whole, long holdUp) implements Waited {
+        public OnTheWay(Sighting since, boolean whole) {
+            this(since, whole, HoldUp.UNTOLD.id());
+        }
+    }
 
     /** As its request's ticket says. Every copy has that one, so a row that it is too old for gets {@code STALE_TICKET}. */
     record SinceTicket(Sighting taken) implements Waited {}

@@ -42,6 +42,7 @@ import io.surety.mesh.Messenger;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
@@ -225,8 +226,8 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides) {
-        return serve(requests -> requests.senderWaits(streamId, partition, slides));
+    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides, HoldUp holdUp) {
+        return serve(requests -> requests.senderWaits(streamId, partition, slides, holdUp));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.surety.ingest;
 
+import io.surety.ingest.hold.Backlog;
 import io.surety.ingest.hold.RollCall;
 import io.surety.protocol.Column;
 import io.surety.protocol.SuretyException;
@@ -30,8 +31,12 @@ public interface PartitionContext {
         return false;
     }
 
-    /** Whether some readings of a slide are known to be held up on their way. Under {@code outage} it then stays open. */
-    default boolean isHeldUp(long slide) {
+    /**
+     * Whether some readings of a slide are known to be held up on their way. Under {@code outage} it then stays open.
+     *
+     * @param takesBacklog whether those count too that their sender was offered once the slide was due
+     */
+    default boolean isHeldUp(long slide, boolean takesBacklog) {
         return false;
     }
 
@@ -45,12 +50,12 @@ public interface PartitionContext {
         return SenderProgress.NONE;
     }
 
-    /** Called often by the leader, to keep {@link #senders} up to date. The task runs when that may have changed. */
+    /** Called often by the leader, to keep {@link #senders} up to date. The task runs when that, or {@link #isHeldUp}, may have changed. */
     default void followSenders(Runnable onChange) {}
 
     /** Whether a sender has said, or been seen, to have readings of a slide that are yet to come. */
-    default boolean mayHaveMore(long slide) {
-        return isHeldUp(slide) || senders().behind(slide) != null;
+    default boolean mayHaveMore(long slide, Backlog backlog) {
+        return isHeldUp(slide, backlog.isAwaitedIn(slide)) || senders().behind(slide) != null;
     }
 
     /** Called when a batch is pushed back because the partition's heap is full. */

@@ -32,6 +32,7 @@ final class Dispatcher {
     private final LearnedIds ids;
     private final Horizon horizon;
     private final Nodes nodes;
+    private final Notices notices;
     private final ClientOptions options;
     /** By partition number: those of the route, and earlier ones until they have drained. */
     private final Map<Integer, Lane> lanes = new TreeMap<>();
@@ -42,7 +43,6 @@ final class Dispatcher {
     private Map<Integer, HashRange> routed = Map.of();
     private long refreshedNs;
     private long noticedNs;
-    private int notices;
     /** The node that was last asked for the route, until it has given one. */
     private @Nullable NodeLink asked;
 
@@ -55,6 +55,7 @@ final class Dispatcher {
                 Math.min(options.maxPendingBytes(), Runtime.getRuntime().maxMemory() / 16));
         this.horizon = horizon;
         this.nodes = nodes;
+        this.notices = new Notices(streamId, outbox, horizon, nodes);
         this.options = options;
         this.noticedNs = nodes.nowNs();
         follow(route);
@@ -72,6 +73,7 @@ final class Dispatcher {
             slow = slow == null ? lane.slowNode() : slow;
         }
         sayIfSenderLags();
+        notices.tellProgress();
         // A node that is cut off from its peers still answers pings. Only the others can tell that it no longer leads.
         // An idle writer asks too, or it would know none of the nodes once they had all been replaced.
         boolean urgent = slow != null || horizon.awaited();
@@ -82,12 +84,9 @@ final class Dispatcher {
 
     /** One slow partition can fill the room. The program's readings then wait for all, while the other lanes look idle. */
     private void sayIfSenderLags() {
-        if (nodes.nowNs() - noticedNs >= Lane.NOTICE_INTERVAL_NS && outbox.senderLagNs() >= Lane.HELD_UP_NS) {
+        if (nodes.nowNs() - noticedNs >= Notices.INTERVAL_NS && outbox.senderLagNs() >= Notices.HELD_UP_NS) {
             noticedNs = nodes.nowNs();
-            nodes.tell(
-                    nodes.best(List.of()),
-                    notices++,
-                    new Message.Waiting(streamId, Message.Waiting.EVERY_PARTITION, outbox.unansweredSlides()));
+            notices.heldUp(nodes.best(List.of()), Message.Waiting.EVERY_PARTITION, outbox.unansweredSlides());
         }
     }
 
@@ -134,6 +133,7 @@ final class Dispatcher {
     }
 
     private void follow(StreamRoute route) {
+        notices.followLateness(route.schema().latenessMs());
         // Partitions never merge, so its node is behind, or the cluster has gone back. Either route gets a row to its
         // partition, but turning back while sends wait would let a later one overtake them.
         if (route.partitionCount() < routed.size()
@@ -152,7 +152,7 @@ final class Dispatcher {
                         && lane.getValue().drained());
         for (StreamRoute.Target target : route.partitions()) {
             if (!lanes.containsKey(target.number())) {
-                Lane lane = new Lane(streamId, target, outbox, ids, horizon, nodes, options);
+                Lane lane = new Lane(streamId, target, outbox, ids, horizon, nodes, notices, options);
                 lane.succeed(lanes.values());
                 lanes.put(target.number(), lane);
             }

@@ -28,6 +28,7 @@ final class Horizon {
     private long latestRequest;
     private long wanted;
     private long answered;
+    private long answeredAtNs;
     private long leastRememberMs = Long.MAX_VALUE;
 
     /** @param leased whether a sighting is used only after {@link #renewIf} */
@@ -56,6 +57,14 @@ final class Horizon {
         }
         wanted = Math.max(wanted, request);
         return null;
+    }
+
+    /** What a wall clock showed at least, at a time of this machine. Long.MIN_VALUE if none has been sighted. */
+    long clockMsAt(long atNs) {
+        long sightedMs = offered.sighting.clockMs();
+        return sightedMs == Long.MIN_VALUE || sightedMs == Sighting.NONE.clockMs()
+                ? Long.MIN_VALUE
+                : sightedMs + (atNs - answeredAtNs) / 1_000_000;
     }
 
     void noteRemember(long rememberMs) {
@@ -91,6 +100,7 @@ final class Horizon {
         // An earlier sighting must not pass for the very latest.
         if (request > answered && (latest || sighting.clockMs() >= last.sighting.clockMs())) {
             answered = request;
+            answeredAtNs = System.nanoTime();
             long lastTimeMs = Math.min(sighting.clockMs(), Long.MAX_VALUE - aheadMs) + aheadMs;
             offer(new Seen(
                     sighting,

@@ -32,11 +32,6 @@ final class Lane {
     private static final long OVERLOADED_BACKOFF_NS = Duration.ofMillis(500).toNanos();
     private static final long AVOID_NS = Duration.ofSeconds(1).toNanos();
 
-    /** After so long without catching up, the lane says which seconds it is held up with, and again at each interval. */
-    static final long HELD_UP_NS = Duration.ofMillis(500).toNanos();
-
-    static final long NOTICE_INTERVAL_NS = Duration.ofMillis(250).toNanos();
-
     // Carrying large batches again and again would keep a struggling cluster from ever answering one.
     private static final long BACKOFF_NS_A_ROW = 2000;
     private static final int LEAST_WINDOW_ROWS = 1 << 15;
@@ -109,6 +104,7 @@ final class Lane {
     private final LearnedIds ids;
     private final Horizon horizon;
     private final Nodes nodes;
+    private final Notices notices;
     private final ClientOptions options;
     private final List<Flight> flights = new ArrayList<>();
     /** Those whose keys it has taken over, and whose readings must be judged before any of its own. */
@@ -126,7 +122,6 @@ final class Lane {
     private long landedNs;
     private boolean stalled;
     private long nextNoticeNs;
-    private int notices;
     private long nextBatchNs;
     private int ticksABatch = 1;
     private boolean foundNothing;
@@ -141,6 +136,7 @@ final class Lane {
             LearnedIds ids,
             Horizon horizon,
             Nodes nodes,
+            Notices notices,
             ClientOptions options) {
         this.streamId = streamId;
         this.partition = target.number();
@@ -149,6 +145,7 @@ final class Lane {
         this.ids = ids;
         this.horizon = horizon;
         this.nodes = nodes;
+        this.notices = notices;
         this.options = options;
         this.leader = target.leader();
         this.caughtUpNs = nodes.nowNs();
@@ -171,10 +168,12 @@ final class Lane {
                     + options.giveUpAfter().toSeconds() + " s, so its readings may or may not be saved: "
                     + lastFailure));
         }
-        if (!flights.isEmpty() && Math.max(waitedNs(), nowNs - caughtUpNs) >= HELD_UP_NS && nowNs >= nextNoticeNs) {
-            nextNoticeNs = nowNs + NOTICE_INTERVAL_NS;
+        if (!flights.isEmpty()
+                && Math.max(waitedNs(), nowNs - caughtUpNs) >= Notices.HELD_UP_NS
+                && nowNs >= nextNoticeNs) {
+            nextNoticeNs = nowNs + Notices.INTERVAL_NS;
             sayWhatWaits();
-            if (Math.min(waitedNs(), nowNs - landedNs) >= HELD_UP_NS) {
+            if (Math.min(waitedNs(), nowNs - landedNs) >= Notices.HELD_UP_NS) {
                 stalled = true;
                 outbox.noteStalled(
                         partition, flights.stream().map(flight -> flight.batch).toList());
@@ -224,7 +223,7 @@ final class Lane {
                         outbox.unsentSlides(partition).stream())
                 .distinct()
                 .toList();
-        nodes.tell(chooseNode(), partition + notices++, new Message.Waiting(streamId, partition, slides));
+        notices.heldUp(chooseNode(), partition, slides);
     }
 
     /** All lanes tick together, so that their batches share the nodes' wake-ups, messages and forced writes. */
@@ -340,16 +339,20 @@ final class Lane {
                             written.bytes(),
                             seen.sighting(),
                             seen.asked() >= flight.sightingRequest,
-                            written.numbered() > 0 || ids.areWantedFor(flight.batch)),
+                            written.numbered() > 0 || ids.areWantedFor(flight.batch),
+                            notices.id()),
                     reply -> receive(flight, attempt, written, node, reply));
         }
     }
 
     private void receive(Flight flight, int attempt, Written written, NodeLink node, Message reply) {
+        ErrorCode refusal = reply instanceof Message.Failure failure ? failure.code() : null;
+        if (refusal == ErrorCode.OVERLOADED) {
+            notices.mayBeAwaitedAt(partition);
+        }
         if (!flights.contains(flight) || flight.unconfirmed != null) {
             return;
         }
-        ErrorCode refusal = reply instanceof Message.Failure failure ? failure.code() : null;
         if (refusal == ErrorCode.MISDIRECTED) {
             node.noteForeignTo(ScopedId.mark(streamId));
         }

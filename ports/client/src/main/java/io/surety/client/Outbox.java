@@ -66,7 +66,7 @@ final class Outbox {
     /** By partition number. */
     private final Map<Integer, Backlog> unsent = new HashMap<>();
 
-    private final Set<MergedBatch> unanswered = new LinkedHashSet<>();
+    private final Set<Outgoing> unanswered = new LinkedHashSet<>();
     /** Those of them that no flush waits for. */
     private final Set<MergedBatch> unawaited = new LinkedHashSet<>();
     /** The partitions that have had a batch queued or hurried since the dispatcher last asked. */
@@ -79,6 +79,7 @@ final class Outbox {
     private @Nullable CompletableFuture<Void> unreported;
 
     private volatile Layout layout;
+    private long newestMs = Long.MIN_VALUE;
     private boolean closed;
 
     Outbox(StreamRoute route, ClientOptions options, Callbacks callbacks) {
@@ -127,6 +128,25 @@ final class Outbox {
     /** How far the program is behind for having waited for room. */
     synchronized long senderLagNs() {
         return lag.ns(System.nanoTime());
+    }
+
+    /** Where the program stood when it offered the oldest reading that has no verdict, or where it stands now. */
+    synchronized Position oldestUnanswered() {
+        return unanswered.stream().map(batch -> batch.position).reduce(position(), Position::earliest);
+    }
+
+    private Position position() {
+        long nowNs = System.nanoTime();
+        return new Position(nowNs - lag.ns(nowNs), newestMs);
+    }
+
+    /** By three rows, since one may come from a device whose clock is ahead. */
+    private void noteReached(ReadingBatch batch) {
+        if (batch.size() > 0) {
+            long[] timesMs = batch.longs(schema.timeColumn());
+            long timeMs = Math.min(Math.min(timesMs[0], timesMs[batch.size() / 2]), timesMs[batch.size() - 1]);
+            newestMs = Math.max(newestMs, StreamSchema.slideOf(timeMs) * 1000);
+        }
     }
 
     /** Those of all the readings that it has been offered and that have no verdict. */
@@ -182,6 +202,7 @@ final class Outbox {
             RowsByRange presorted,
             Runnable wakeDispatcher) {
         awaitRoom(batch);
+        noteReached(batch);
         // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
         Send send = new Send(batch.size(), false);
         if (batch.size() == 0) {
@@ -225,7 +246,8 @@ final class Outbox {
         Outgoing fresh = new Outgoing(
                 schema,
                 64 + Math.clamp(likelyRows, Math.min(rows, maxBatchRows), maxBatchRows),
-                last != null && last.endsWith(send));
+                last != null && last.endsWith(send),
+                position());
         room.take(fresh.heapBytes());
         backlog.batches.add(fresh);
         unanswered.add(fresh);

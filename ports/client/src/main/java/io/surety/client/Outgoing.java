@@ -9,11 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A merged batch, some of whose rows may have handles in place of their keys. */
 final class Outgoing extends MergedBatch {
+    /** Of its first send. */
+    final Position position;
+
     private final int expectedRows;
     private @Nullable KeyHandle[] handles = {};
 
-    Outgoing(StreamSchema schema, int expectedRows, boolean continuation) {
+    Outgoing(StreamSchema schema, int expectedRows, boolean continuation, Position position) {
         super(schema, expectedRows, continuation);
+        this.position = position;
         this.expectedRows = expectedRows;
     }
 

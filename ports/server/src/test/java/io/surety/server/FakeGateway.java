@@ -29,6 +29,7 @@ import io.surety.platform.HeapBudget;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.SentBackException;
@@ -116,6 +117,7 @@ final class FakeGateway implements Gateway {
     /** The identities that are sent back the next time. */
     final Set<List<Long>> onceFuture = ConcurrentHashMap.newKeySet();
 
+    final Queue<HoldUp> holdUps = new ConcurrentLinkedQueue<>();
     final Queue<Waited> waits = new ConcurrentLinkedQueue<>();
     volatile List<String> nodes = List.of("127.0.0.1:0");
     volatile List<TopicMapping> mappings = List.of();
@@ -275,8 +277,9 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides) {
+    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides, HoldUp holdUp) {
         awaitedSlides.addAll(slides);
+        holdUps.add(holdUp);
         return completedFuture(null);
     }
 

@@ -11,6 +11,7 @@ import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
@@ -236,6 +237,39 @@ class StreamWriterTest {
     }
 
     @Test
+    void hasCaughtUpOnlyOnceItsProgramHasReachedThePresent() throws Exception {
+        open(ClientOptions.DEFAULTS);
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = 20_000);
+        StreamWriter writer = client.writer("readings");
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> gate);
+        ReadingBatch batch = readings(1, 1);
+        batch.longs(0)[0] = 4_500;
+        CompletableFuture<Verdicts> answer = writer.send(batch);
+        while (holdUps().isEmpty()) {
+            Thread.sleep(10);
+        }
+        gate.complete(null);
+        answer.join();
+        Thread.sleep(1_000);
+        assertThat(holdUps()).allMatch(told -> told.passedMs() <= 5_500);
+
+        batch.longs(0)[0] = 15_000;
+        writer.send(batch).join();
+        HoldUp ended = HoldUp.ended(holdUps().getFirst().id());
+        for (int looks = 0; looks < 800 && !holdUps().contains(ended); looks++) {
+            Thread.sleep(10);
+        }
+        assertThat(holdUps()).contains(ended);
+    }
+
+    private List<HoldUp> holdUps() {
+        return cluster.gateways.stream()
+                .flatMap(gateway -> gateway.holdUps.stream())
+                .toList();
+    }
+
+    @Test
     void namesAnOlderSecondThatIsQueuedBehindThoseInFlight() throws Exception {
         StreamWriter writer = open(ClientOptions.DEFAULTS.withBatchesInFlight(1));
         ReadingBatch older = readings(1, 1);
@@ -294,6 +328,7 @@ class StreamWriterTest {
             assertThat(writer.send(batch).join().of(0)).isEqualTo(Verdict.FUTURE);
         }
         assertThat(cluster.gateways.getFirst().waits)
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("holdUp")
                 .containsExactly(
                         new Waited.OnTheWay(new Sighting(10_000, 0), true),
                         new Waited.OnTheWay(new Sighting(20_000, 0), true));

@@ -2,6 +2,7 @@ package io.surety.protocol.wire;
 
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.Rank;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Sighting;
@@ -78,13 +79,18 @@ public record Frame(long requestId, Message message) {
                         .putVarint(ingest.streamId())
                         .putVarint(ingest.partition())
                         .putBytes(ingest.batch());
-                write(out, ingest.since()).putBoolean(ingest.whole()).putBoolean(ingest.learnsIds());
+                write(out, ingest.since())
+                        .putBoolean(ingest.whole())
+                        .putBoolean(ingest.learnsIds())
+                        .putLong(ingest.holdUp());
             }
-            case Message.Waiting waiting ->
+            case Message.Waiting waiting -> {
                 RouteCodec.writeList(
                         out.putByte(WAITING).putVarint(waiting.streamId()).putVarint(waiting.partition()),
                         waiting.slides(),
                         out::putSigned);
+                out.putLong(waiting.holdUp().id()).putSigned(waiting.holdUp().passedMs());
+            }
             case Message.Judged judged -> {
                 out.putByte(JUDGED).putBytes(judged.verdicts().encode());
                 if (judged.ids().length > 0) {
@@ -130,10 +136,14 @@ public record Frame(long requestId, Message message) {
                         in.getBytes(),
                         readSighting(in),
                         readFlag(in),
-                        readFlag(in));
+                        readFlag(in),
+                        in.remaining() > 0 ? in.getLong() : HoldUp.UNTOLD.id());
             case WAITING ->
                 new Message.Waiting(
-                        in.getVarint(), in.getCount(Integer.MAX_VALUE), RouteCodec.readList(in, in::getSigned));
+                        in.getVarint(),
+                        in.getCount(Integer.MAX_VALUE),
+                        RouteCodec.readList(in, in::getSigned),
+                        in.remaining() > 0 ? new HoldUp(in.getLong(), in.getSigned()) : HoldUp.UNTOLD);
             case JUDGED ->
                 new Message.Judged(
                         Verdicts.decode(in.getBytes()), in.remaining() > 0 ? IdSteps.readCounted(in) : Taught.NO_IDS);

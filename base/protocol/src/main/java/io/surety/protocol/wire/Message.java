@@ -1,6 +1,7 @@
 package io.surety.protocol.wire;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
@@ -39,16 +40,18 @@ public sealed interface Message {
      *
      * @param whole whether the sender had every row before it asked for the sighting, with {@code latestClock}
      * @param learnsIds whether the reply should have the ids of its keys, which later batches may use in their place
+     * @param holdUp the id of the {@link HoldUp} that it belongs to, if it is held up
      */
-    record Ingest(long streamId, int partition, byte[] batch, Sighting since, boolean whole, boolean learnsIds)
+    record Ingest(
+            long streamId, int partition, byte[] batch, Sighting since, boolean whole, boolean learnsIds, long holdUp)
             implements Message {
         public Ingest(long streamId, int partition, byte[] batch, Sighting since, boolean whole) {
-            this(streamId, partition, batch, since, whole, false);
+            this(streamId, partition, batch, since, whole, false, HoldUp.UNTOLD.id());
         }
     }
 
     /** Says that the sender is held up with a partition's readings of these slides. The reply is a {@link Pong}. */
-    record Waiting(long streamId, int partition, List<Long> slides) implements Message {
+    record Waiting(long streamId, int partition, List<Long> slides, HoldUp holdUp) implements Message {
         /** Any number that the stream does not have means the same. */
         public static final int EVERY_PARTITION = Integer.MAX_VALUE;
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
@@ -39,7 +40,7 @@ class FrameTest {
             new Message.Route(
                     StreamRoute.even(7, SCHEMA, List.of("a:1", "a:1"), List.of("a:1", "b:2")), new Sighting(-5, 1)),
             new Message.Ingest(7, 1, new byte[] {1, 2, 3}, new Sighting(Long.MIN_VALUE, 2), true),
-            new Message.Waiting(7, 1, List.of(-3L, 1_800_000_000L)),
+            new Message.Waiting(7, 1, List.of(-3L, 1_800_000_000L), new HoldUp(9, -4)),
             new Message.Judged(
                     new Verdicts.Builder().add(2, Verdict.LATE, "closed").build(5)),
             new Message.Failure(ErrorCode.OVERLOADED, "full"));

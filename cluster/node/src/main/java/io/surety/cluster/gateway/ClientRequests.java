@@ -31,6 +31,7 @@ import io.surety.mesh.Links;
 import io.surety.mesh.Method;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
@@ -216,8 +217,8 @@ public final class ClientRequests {
         });
     }
 
-    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides) {
-        control.map().stream(streamId).ifPresent(stream -> waiting.note(stream, partition, slides));
+    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides, HoldUp holdUp) {
+        control.map().stream(streamId).ifPresent(stream -> waiting.note(stream, partition, slides, holdUp));
         return CompletableFuture.completedFuture(null);
     }
 
@@ -297,6 +298,7 @@ public final class ClientRequests {
                 stream,
                 partition,
                 batch,
+                waited instanceof Waited.OnTheWay said ? HoldUp.begun(said.holdUp()) : HoldUp.UNTOLD,
                 pushBack == null
                         ? router.ingest(stream, partition, batch, waited, teaches)
                         : CompletableFuture.failedFuture(new SuretyException(ErrorCode.OVERLOADED, pushBack)));

@@ -9,10 +9,12 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Links;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.numbered.NumberedFormat;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class WaitingSenders {
     private static final long ROUND_MS = 250;
 
+    /** A result may be waiting for this word. Senders pass a second at about the same time, so they can share a message. */
+    private static final long PASSED_MS = 5;
+
     /** In rounds and not in time: after this node has been paused, its senders have long gone to another. */
     private static final int SLOW_ROUNDS = 3;
 
@@ -49,22 +54,29 @@ final class WaitingSenders {
         }
     }
 
-    private record Target(long streamId, int partition) {}
+    private record Target(long streamId, int partition, long holdUp) {}
+
+    private static final class Untold {
+        final SortedSet<Long> slides = new TreeSet<>();
+        long passedMs = Long.MIN_VALUE;
+    }
 
     private static final class Pending {
         final StreamEntry stream;
         final int partition;
         final byte[] batch;
+        final HoldUp holdUp;
         final CompletableFuture<?> verdicts;
         int rounds;
 
         @Nullable
         List<Long> slides;
 
-        Pending(StreamEntry stream, int partition, byte[] batch, CompletableFuture<?> verdicts) {
+        Pending(StreamEntry stream, int partition, byte[] batch, HoldUp holdUp, CompletableFuture<?> verdicts) {
             this.stream = stream;
             this.partition = partition;
             this.batch = batch;
+            this.holdUp = holdUp;
             this.verdicts = verdicts;
         }
 
@@ -91,11 +103,13 @@ final class WaitingSenders {
     private final Links links;
     private final ControlView control;
     private final Deque<Pending> pending = new ArrayDeque<>();
-    private final Map<Target, SortedSet<Long>> untold = new LinkedHashMap<>();
+    private final Map<Target, Untold> untold = new LinkedHashMap<>();
+    private final Map<String, List<Notice>> unsent = new LinkedHashMap<>();
     private final Map<Long, Spell> spells = new HashMap<>();
     private final Map<Long, Spell> untoldSpells = new LinkedHashMap<>();
     private final Latecomers latecomers = new Latecomers();
     private boolean roundIsDue;
+    private boolean hurries;
 
     WaitingSenders(Links links, ControlView control) {
         this.links = links;
@@ -103,27 +117,38 @@ final class WaitingSenders {
     }
 
     /** A batch counts as held up if its verdicts are slow, or if it is pushed back. */
-    <T> CompletableFuture<T> watch(StreamEntry stream, int partition, byte[] batch, CompletableFuture<T> verdicts) {
+    <T> CompletableFuture<T> watch(
+            StreamEntry stream, int partition, byte[] batch, HoldUp holdUp, CompletableFuture<T> verdicts) {
         if (longestHoldMs(stream) > 0) {
             // Kept until the next round, their bytes would be copied by the collector.
             while (!pending.isEmpty() && pending.element().verdicts.state() == Future.State.SUCCESS) {
                 pending.remove();
             }
-            pending.add(new Pending(stream, partition, batch, verdicts));
+            pending.add(new Pending(stream, partition, batch, holdUp, verdicts));
             scheduleRound();
         }
         return verdicts;
     }
 
-    void note(StreamEntry stream, int partition, List<Long> slides) {
-        long now = links.clock().nowMs() / 1000;
-        for (long slide : slides) {
-            if (slide <= now + 1 && slide >= now - longestHoldMs(stream) / 1000 && longestHoldMs(stream) > 0) {
-                untold.computeIfAbsent(new Target(stream.id(), partition), _ -> new TreeSet<>())
-                        .add(slide);
-                scheduleRound();
-            }
+    void note(StreamEntry stream, int partition, List<Long> slides, HoldUp holdUp) {
+        if (longestHoldMs(stream) == 0) {
+            return;
         }
+        long now = links.clock().nowMs() / 1000;
+        HoldUp known = untold.size() < AwaitedSlides.MOST_HOLD_UPS ? holdUp : HoldUp.UNTOLD;
+        Untold news = untold.computeIfAbsent(new Target(stream.id(), partition, known.id()), _ -> new Untold());
+        slides.stream()
+                .filter(slide -> slide <= now + 1 && slide >= now - longestHoldMs(stream) / 1000)
+                .forEach(news.slides::add);
+        news.passedMs = Math.max(news.passedMs, known.passedMs());
+        if (slides.isEmpty() && !hurries) {
+            hurries = true;
+            links.platform().mainLoop().schedule(PASSED_MS, () -> {
+                hurries = false;
+                send();
+            });
+        }
+        scheduleRound();
     }
 
     /** Readings that were turned away unread may be of any open second, at any partition. */
@@ -163,15 +188,15 @@ final class WaitingSenders {
             boolean answered = batch.verdicts.isDone();
             batch.rounds++;
             if (batch.isHeldUp()) {
-                note(batch.stream, batch.partition, batch.slides());
+                note(batch.stream, batch.partition, batch.slides(), batch.holdUp);
             }
             return answered;
         });
-        untold.forEach((target, slides) ->
-                control.map().stream(target.streamId).ifPresent(stream -> tell(stream, target.partition, slides)));
-        untold.clear();
         untoldSpells.forEach((id, spell) -> control.map().stream(id)
-                .ifPresent(stream -> tell(stream, HashRange.ALL, List.of(AwaitedSlides.ANY), spell.backoffMs())));
+                .ifPresent(stream -> tell(
+                        stream,
+                        HashRange.ALL,
+                        blocks -> new Notice(blocks, List.of(AwaitedSlides.ANY), spell.backoffMs(), true))));
         untoldSpells.clear();
         for (var expected : latecomers.take(links.platform().clock().monotonicMs())) {
             control.map().stream(expected.streamId())
@@ -180,29 +205,40 @@ final class WaitingSenders {
                             HashRange.ALL,
                             blocks -> new Notice(blocks, expected.slides(), expected.extraMs(), false)));
         }
+        send();
         roundIsDue = false;
         if (!pending.isEmpty()) {
             scheduleRound();
         }
     }
 
+    private void send() {
+        untold.forEach((target, news) ->
+                control.map().stream(target.streamId).ifPresent(stream -> tell(stream, target, news)));
+        untold.clear();
+        unsent.forEach((node, notices) -> {
+            var _ = links.rpc().call(node, AwaitedSlides.NOTICES, notices);
+        });
+        unsent.clear();
+    }
+
     /** Around a split, the rows may belong to the partition's parent or children. */
-    private void tell(StreamEntry stream, int number, SortedSet<Long> slides) {
-        HashRange keys = stream.partition(number).map(PartitionEntry::keys).orElse(HashRange.ALL);
+    private void tell(StreamEntry stream, Target target, Untold news) {
+        HashRange keys =
+                stream.partition(target.partition).map(PartitionEntry::keys).orElse(HashRange.ALL);
         long firstUndue = stream.timetable().dueThrough(links.clock().nowMs()) + 1;
         // Readings that come once their second is due keep it open for the lateness anyway, so patience then costs
         // nothing.
         long extraMs = Math.clamp(stream.schema().latenessMs() - AwaitedSlides.NOTICE_LASTS_MS, 0, LONGEST_BACKOFF_MS);
-        if (slides.first() < firstUndue) {
-            tell(stream, keys, List.copyOf(slides.headSet(firstUndue)), extraMs);
+        long passed = news.passedMs < 0 ? Long.MIN_VALUE : stream.timetable().dueThrough(news.passedMs);
+        List<Long> due = List.copyOf(news.slides.headSet(firstUndue));
+        List<Long> undue = List.copyOf(news.slides.tailSet(firstUndue));
+        if (!due.isEmpty()) {
+            tell(stream, keys, blocks -> new Notice(blocks, due, extraMs, true, target.holdUp, passed));
         }
-        if (slides.last() >= firstUndue) {
-            tell(stream, keys, List.copyOf(slides.tailSet(firstUndue)), 0);
+        if (!undue.isEmpty() || (due.isEmpty() && passed != Long.MIN_VALUE)) {
+            tell(stream, keys, blocks -> new Notice(blocks, undue, 0, true, target.holdUp, passed));
         }
-    }
-
-    private void tell(StreamEntry stream, HashRange keys, List<Long> slides, long extraMs) {
-        tell(stream, keys, blocks -> new Notice(blocks, slides, extraMs, true));
     }
 
     private void tell(StreamEntry stream, HashRange keys, Function<FeedId, Notice> noticeFor) {
@@ -210,7 +246,7 @@ final class WaitingSenders {
             if (partition.keys().overlaps(keys)) {
                 Notice notice = noticeFor.apply(FeedId.blocks(stream.id(), partition.number()));
                 for (String node : partition.placement().replicas()) {
-                    var _ = links.rpc().call(node, AwaitedSlides.NOTICE, notice);
+                    unsent.computeIfAbsent(node, _ -> new ArrayList<>()).add(notice);
                 }
             }
         }

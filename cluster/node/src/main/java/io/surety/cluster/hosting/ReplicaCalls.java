@@ -79,9 +79,11 @@ final class ReplicaCalls {
         rpc.serve(
                 PartitionCalls.EARLY_SLIDE,
                 request -> on(request.blocks(), Hosted::loop, PartitionHost.class, host -> host.extractEarly(request)));
-        rpc.serve(AwaitedSlides.NOTICE, notice -> {
-            if (hosted.get(notice.blocks().toString()) instanceof PartitionHost host) {
-                host.awaited().add(notice);
+        rpc.serve(AwaitedSlides.NOTICES, notices -> {
+            for (AwaitedSlides.Notice notice : notices) {
+                if (hosted.get(notice.blocks().toString()) instanceof PartitionHost host) {
+                    host.awaited().add(notice);
+                }
             }
             return CompletableFuture.completedFuture(true);
         });

@@ -5,9 +5,12 @@ import io.surety.mesh.Codec;
 import io.surety.mesh.Method;
 import io.surety.platform.Clock;
 import io.surety.platform.Network;
+import io.surety.protocol.HoldUp;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** The slides with readings that are known to be held up on their way to a partition. Any loop may call, since its own may be the hold-up. */
 public final class AwaitedSlides {
@@ -15,18 +18,33 @@ public final class AwaitedSlides {
      * The feed of blocks names the partition. The notice lasts {@code extraMs} longer than usual.
      *
      * @param certain false if readings are only expected, since other devices have just come back with theirs
+     * @param holdUp the id of a {@link HoldUp}
+     * @param passed the last slide that its sender has passed
      */
-    public record Notice(FeedId blocks, List<Long> slides, long extraMs, boolean certain) {}
+    public record Notice(FeedId blocks, List<Long> slides, long extraMs, boolean certain, long holdUp, long passed) {
+        /** About senders that do not say how far they have got. */
+        public Notice(FeedId blocks, List<Long> slides, long extraMs, boolean certain) {
+            this(blocks, slides, extraMs, certain, HoldUp.UNTOLD.id(), Long.MIN_VALUE);
+        }
+    }
 
-    public static final Method<Notice, Boolean> NOTICE = new Method<>(
+    public static final Method<List<Notice>, Boolean> NOTICES = new Method<>(
             "partition.awaited",
             Network.Lane.URGENT,
-            new Codec<>(
-                    (out, notice) -> {
-                        Codec.LONG.list().write(notice.blocks.write(out), notice.slides);
-                        out.putVarint(notice.extraMs).putBoolean(notice.certain);
-                    },
-                    in -> new Notice(FeedId.read(in), Codec.LONG.list().read(in), in.getVarint(), in.getBoolean())),
+            new Codec<Notice>(
+                            (out, notice) -> {
+                                Codec.LONG.list().write(notice.blocks.write(out), notice.slides);
+                                out.putVarint(notice.extraMs).putBoolean(notice.certain);
+                                out.putLong(notice.holdUp).putSigned(notice.passed);
+                            },
+                            in -> new Notice(
+                                    FeedId.read(in),
+                                    Codec.LONG.list().read(in),
+                                    in.getVarint(),
+                                    in.getBoolean(),
+                                    in.getLong(),
+                                    in.getSigned()))
+                    .list(),
             Codec.BOOLEAN);
 
     /** Twice the time after which a sender that was pushed back tries again. */
@@ -35,52 +53,115 @@ public final class AwaitedSlides {
     /** Time for the other nodes, which may have been stuck too, to send their next round of notices. */
     private static final long UNREAD_LASTS_MS = 600;
 
+    /** Further ones count as {@link HoldUp#UNTOLD}. */
+    public static final int MOST_HOLD_UPS = 4_096;
+
     /** Stands for every slide, where the readings were turned away unread. */
     public static final long ANY = Long.MAX_VALUE;
 
+    /** Slides, each until a time on the monotonic clock. */
+    private final class Waits {
+        private final NavigableMap<Long, Long> untilMs = new TreeMap<>();
+
+        void add(List<Long> slides, long forMs) {
+            long nowMs = clock.monotonicMs();
+            untilMs.values().removeIf(endMs -> endMs <= nowMs);
+            slides.forEach(slide -> untilMs.merge(slide, nowMs + forMs, Math::max));
+        }
+
+        boolean has(long slide) {
+            return untilMs.getOrDefault(slide, Long.MIN_VALUE) > clock.monotonicMs();
+        }
+
+        boolean hasAnyThrough(long slide) {
+            return untilMs.headMap(slide, true).keySet().stream().anyMatch(this::has);
+        }
+
+        void passOnAfter(long slide) {
+            while (!untilMs.isEmpty() && untilMs.firstKey() <= slide) {
+                untilMs.merge(slide + 1, untilMs.pollFirstEntry().getValue(), Math::max);
+            }
+        }
+    }
+
+    /** A sender that is behind with one slide may be behind with later ones, which it has yet to name. */
+    private final class Sender {
+        final Waits waits = new Waits();
+        long passed = Long.MIN_VALUE;
+
+        /** Not at once when it has caught up, since an older notice may still be on its way. */
+        long forgetAtMs = Long.MIN_VALUE;
+    }
+
     private final Clock clock;
-    private final Map<Long, Long> untilMs = new ConcurrentHashMap<>();
-    private final Map<Long, Long> expectedUntilMs = new ConcurrentHashMap<>();
-    private final Map<Long, Long> unreadUntilMs = new ConcurrentHashMap<>();
-    private volatile long fullUntilMs = Long.MIN_VALUE;
+    private final Waits named = new Waits();
+    private final Waits expected = new Waits();
+    private final Waits unread = new Waits();
+    private final Map<Long, Sender> senders = new HashMap<>();
+    private long closedThrough = Long.MIN_VALUE;
+    private long fullUntilMs = Long.MIN_VALUE;
+    private Runnable onPassed = () -> {};
 
     AwaitedSlides(Clock clock) {
         this.clock = clock;
     }
 
-    public void add(Notice notice) {
-        add(notice.certain ? untilMs : expectedUntilMs, notice.slides, NOTICE_LASTS_MS + notice.extraMs);
+    public synchronized void add(Notice notice) {
+        long forMs = NOTICE_LASTS_MS + notice.extraMs;
+        if (notice.holdUp == HoldUp.UNTOLD.id()
+                || (senders.size() >= MOST_HOLD_UPS && !senders.containsKey(notice.holdUp))) {
+            (notice.certain ? named : expected).add(notice.slides, forMs);
+            return;
+        }
+        Sender sender = senders.computeIfAbsent(notice.holdUp, _ -> new Sender());
+        sender.waits.add(
+                notice.slides.stream().filter(slide -> slide > closedThrough).toList(), forMs);
+        sender.forgetAtMs = Math.max(sender.forgetAtMs, clock.monotonicMs() + forMs);
+        if (notice.passed > sender.passed) {
+            boolean keptOpen = sender.passed <= closedThrough && sender.waits.hasAnyThrough(closedThrough + 1);
+            sender.passed = notice.passed;
+            if (keptOpen) {
+                onPassed.run();
+            }
+        }
+    }
+
+    /** The task runs on any loop, when a sender has passed the oldest open slide. */
+    synchronized void follow(Runnable task) {
+        onPassed = task;
+    }
+
+    synchronized void closedThrough(long slide) {
+        closedThrough = slide;
+        long nowMs = clock.monotonicMs();
+        senders.values().removeIf(sender -> sender.forgetAtMs <= nowMs);
+        senders.values().forEach(sender -> sender.waits.passOnAfter(slide));
     }
 
     /** A notice about a slide may be lying unread, so the lack of one shows nothing. */
-    void noteUnread(long slide) {
-        add(unreadUntilMs, List.of(slide), UNREAD_LASTS_MS);
+    synchronized void noteUnread(long slide) {
+        unread.add(List.of(slide), UNREAD_LASTS_MS);
     }
 
-    boolean mayBeUnread(long slide) {
-        return unreadUntilMs.getOrDefault(slide, Long.MIN_VALUE) > clock.monotonicMs();
-    }
-
-    private void add(Map<Long, Long> endsMs, List<Long> slides, long forMs) {
-        long nowMs = clock.monotonicMs();
-        endsMs.values().removeIf(endMs -> endMs <= nowMs);
-        slides.forEach(slide -> endsMs.merge(slide, nowMs + forMs, Math::max));
+    synchronized boolean mayBeUnread(long slide) {
+        return unread.has(slide);
     }
 
     /** Only a close can make room, so senders that are turned away for want of it must not prevent every one. */
-    void noteFull() {
+    synchronized void noteFull() {
         fullUntilMs = clock.monotonicMs() + NOTICE_LASTS_MS;
     }
 
-    boolean contains(long slide) {
-        return isNamed(slide) || (isNamed(ANY) && clock.monotonicMs() >= fullUntilMs);
+    /** @param takesBacklog whether the slide also waits for readings that were offered once it was due */
+    synchronized boolean contains(long slide, boolean takesBacklog) {
+        return named.has(slide)
+                || (named.has(ANY) && clock.monotonicMs() >= fullUntilMs)
+                || senders.values().stream()
+                        .anyMatch(
+                                sender -> (takesBacklog || slide > sender.passed) && sender.waits.hasAnyThrough(slide));
     }
 
-    boolean expects(long slide) {
-        return expectedUntilMs.getOrDefault(slide, Long.MIN_VALUE) > clock.monotonicMs();
-    }
-
-    private boolean isNamed(long slide) {
-        return untilMs.getOrDefault(slide, Long.MIN_VALUE) > clock.monotonicMs();
+    synchronized boolean expects(long slide) {
+        return expected.has(slide);
     }
 }

@@ -146,8 +146,8 @@ final class ClusterContext implements PartitionContext {
     }
 
     @Override
-    public boolean isHeldUp(long slide) {
-        return awaited.contains(slide);
+    public boolean isHeldUp(long slide, boolean takesBacklog) {
+        return awaited.contains(slide, takesBacklog);
     }
 
     /** A worker runs on while the main loop is stuck, and that is where notices arrive. */
@@ -167,6 +167,7 @@ final class ClusterContext implements PartitionContext {
     @Override
     public void followSenders(Runnable onChange) {
         senders.follow(onChange);
+        awaited.follow(() -> senders.loop().execute(onChange));
     }
 
     @Override

@@ -299,6 +299,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
     public void slidesClosed() {
         hasCaughtUp = hasCaughtUp || partition.group().status().waitingFor() == null;
         Milestone.CLOSED.passed(services.links(), blocks.id(), partition.closedThrough());
+        awaited().closedThrough(partition.closedThrough());
         blocks.grown();
         if (computes) {
             headStart.plan();

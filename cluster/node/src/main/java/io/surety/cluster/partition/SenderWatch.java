@@ -38,6 +38,10 @@ final class SenderWatch {
         this.streamId = streamId;
     }
 
+    Loop loop() {
+        return loop;
+    }
+
     /** Goes by the node's own map, since an enrolment is answered as soon as that has it. */
     SenderProgress progress() {
         ClusterMap map = control.map();

@@ -15,13 +15,13 @@ class AwaitedSlidesTest {
     @Test
     void aFullPartitionWaitsOnlyForSlidesThatAreNamed() {
         awaited.add(new AwaitedSlides.Notice(FeedId.blocks(1, 0), List.of(AwaitedSlides.ANY, 8L), 10_000, true));
-        assertThat(awaited.contains(7)).isTrue();
+        assertThat(awaited.contains(7, false)).isTrue();
 
         awaited.noteFull();
-        assertThat(awaited.contains(7)).isFalse();
-        assertThat(awaited.contains(8)).isTrue();
+        assertThat(awaited.contains(7, false)).isFalse();
+        assertThat(awaited.contains(8, false)).isTrue();
 
         simulation.runFor(2_000);
-        assertThat(awaited.contains(7)).isTrue();
+        assertThat(awaited.contains(7, false)).isTrue();
     }
 }

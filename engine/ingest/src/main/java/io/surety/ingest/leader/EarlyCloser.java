@@ -55,7 +55,9 @@ final class EarlyCloser {
      */
     void closeNext(List<Roll> foundShort, Runnable onCommit) {
         long slide = machine.early().through() + 1;
-        if (busy || !machine.mayCloseEarly(slide) || context.mayHaveMore(slide)) {
+        if (busy
+                || !machine.mayCloseEarly(slide)
+                || context.mayHaveMore(slide, machine.holds().backlog())) {
             return;
         }
         SilentHold hold = machine.early().present();
@@ -92,7 +94,9 @@ final class EarlyCloser {
         }
         nextToCheck = Math.max(nextToCheck, store.closedThrough() + 1);
         for (long work = 0;
-                !drained.isEmpty() && work < MOST_WORK_A_REVIEW && !context.mayHaveMore(nextToCheck);
+                !drained.isEmpty()
+                        && work < MOST_WORK_A_REVIEW
+                        && !context.mayHaveMore(nextToCheck, machine.holds().backlog());
                 nextToCheck++) {
             if (nextToCheck > hold.through()) {
                 proposer.hurry(

@@ -109,7 +109,7 @@ final class Warden {
                 commit(new Command.Close(Math.min(due, context.givenUpThrough())));
             } else if (context.senders().decides()) {
                 closeAsDeclared(next, due, outage, nowMs);
-            } else if (!pace.mayWait(next, context.mayHaveMore(next), nowMs)) {
+            } else if (!pace.mayWait(next, context.mayHaveMore(next, backlog()), nowMs)) {
                 examine(next, outage, nowMs);
             } else if (pace.wasShort() || context.senders().isSurelyBehind(next)) {
                 awaitBacklog(nowMs);
@@ -120,7 +120,7 @@ final class Warden {
 
     private void closeAsDeclared(long slide, long due, Outage outage, long nowMs) {
         long last = slide - 1;
-        while (last < due && (machine.allowances().isRefusing(last + 1) || !context.mayHaveMore(last + 1))) {
+        while (last < due && (machine.allowances().isRefusing(last + 1) || !context.mayHaveMore(last + 1, backlog()))) {
             last++;
         }
         wakeAtMs = Long.MAX_VALUE;
@@ -279,7 +279,7 @@ final class Warden {
     }
 
     private boolean isOnItsWay(long slide, Roll own) {
-        return context.mayHaveMore(slide)
+        return context.mayHaveMore(slide, backlog())
                 || (context.expectsLatecomers(slide) && HoldRule.mayLackLatecomers(own, usuallyOwing));
     }
 

@@ -155,7 +155,8 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
                 gateway.senderWaits(
                                 ScopedId.resolve(gateway.clusterId(), waiting.streamId()),
                                 waiting.partition(),
-                                waiting.slides())
+                                waiting.slides(),
+                                waiting.holdUp())
                         .thenApply(_ -> new Message.Pong());
             default -> throw new SuretyException(ErrorCode.BAD_REQUEST, "that message is a reply, not a request");
         };
@@ -164,7 +165,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     /** The only way by which ids reach a sender, or come from one. An id can name any key of its partition. */
     private CompletableFuture<Message> ingest(Message.Ingest ingest) {
         long streamId = ScopedId.resolve(gateway.clusterId(), ingest.streamId());
-        Waited waited = new Waited.OnTheWay(ingest.since(), ingest.whole());
+        Waited waited = new Waited.OnTheWay(ingest.since(), ingest.whole(), ingest.holdUp());
         return ingest.learnsIds()
                 ? gateway.ingestAndTeach(streamId, ingest.partition(), ingest.batch(), waited)
                         .thenApply(taught -> new Message.Judged(taught.verdicts(), taught.ids()))

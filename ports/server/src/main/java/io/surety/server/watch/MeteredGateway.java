@@ -25,6 +25,7 @@ import io.surety.api.UpgradeStatus;
 import io.surety.api.Waited;
 import io.surety.api.Webhooks;
 import io.surety.platform.HeapBudget;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.SentBackException;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
@@ -262,8 +263,8 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides) {
-        return node.senderWaits(streamId, partition, slides);
+    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides, HoldUp holdUp) {
+        return node.senderWaits(streamId, partition, slides, holdUp);
     }
 
     @Override

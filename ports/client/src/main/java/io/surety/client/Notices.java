@@ -1,0 +1,109 @@
+package io.surety.client;
+
+import io.surety.protocol.HoldUp;
+import io.surety.protocol.wire.Message;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the cluster which seconds a writer is held up with, and when it has passed them. On an uneven fleet every batch has
+ * a straggler of every open second, so without the latter a short hold-up would delay results for seconds. Owned by the
+ * client's loop.
+ */
+final class Notices {
+    /** Readings are held up once they have waited so long. That keeps their second open, if it is not yet due by then. */
+    static final long HELD_UP_NS = Duration.ofMillis(500).toNanos();
+
+    static final long INTERVAL_NS = Duration.ofMillis(250).toNanos();
+
+    /** For a program that sends history, and so passes seconds as fast as it can. */
+    private static final long LEAST_GAP_NS = Duration.ofMillis(50).toNanos();
+
+    /** No node keeps a notice longer. */
+    private static final long LAPSES_NS = Duration.ofSeconds(13).toNanos();
+
+    private final long streamId;
+    private final Outbox outbox;
+    private final Horizon horizon;
+    private final Nodes nodes;
+
+    /** Those that may be waiting for this writer. */
+    private final Set<Integer> partitions = new HashSet<>();
+
+    private long id = drawId();
+    private long latenessMs;
+    private long heldUpAtNs;
+    private long toldAtNs;
+    private long toldSecond = Long.MIN_VALUE;
+    private int turn;
+
+    Notices(long streamId, Outbox outbox, Horizon horizon, Nodes nodes) {
+        this.streamId = streamId;
+        this.outbox = outbox;
+        this.horizon = horizon;
+        this.nodes = nodes;
+        toldAtNs = nodes.nowNs();
+    }
+
+    /** Batches carry it, since a node gives notice of those that it keeps waiting or turns away. */
+    long id() {
+        return id;
+    }
+
+    void followLateness(long newLatenessMs) {
+        latenessMs = newLatenessMs;
+    }
+
+    void heldUp(@Nullable NodeLink first, int partition, List<Long> slides) {
+        mayBeAwaitedAt(partition);
+        nodes.tell(first, turn++, new Message.Waiting(streamId, partition, slides, new HoldUp(id, passedMs())));
+    }
+
+    void mayBeAwaitedAt(int partition) {
+        heldUpAtNs = nodes.nowNs();
+        if (partitions.add(partition)) {
+            toldSecond = Long.MIN_VALUE;
+        }
+    }
+
+    /** Call it often. */
+    void tellProgress() {
+        long nowNs = nodes.nowNs();
+        if (partitions.isEmpty() || nowNs - toldAtNs < LEAST_GAP_NS) {
+            return;
+        }
+        long passedMs = passedMs();
+        long second = Math.floorDiv(Math.max(0, passedMs) - latenessMs, 1000);
+        boolean caughtUp = passedMs > horizon.clockMsAt(System.nanoTime()) && nowNs - heldUpAtNs >= HELD_UP_NS;
+        if (caughtUp || nowNs - heldUpAtNs >= LAPSES_NS) {
+            tellAll(HoldUp.ended(id));
+            partitions.clear();
+            id = drawId();
+        } else if (second > toldSecond) {
+            toldSecond = second;
+            tellAll(new HoldUp(id, passedMs));
+        }
+    }
+
+    private void tellAll(HoldUp holdUp) {
+        toldAtNs = nodes.nowNs();
+        int every = Message.Waiting.EVERY_PARTITION;
+        for (int partition : partitions.contains(every) ? Set.of(every) : partitions) {
+            nodes.tell(nodes.best(List.of()), turn++, new Message.Waiting(streamId, partition, List.of(), holdUp));
+        }
+    }
+
+    private long passedMs() {
+        Position oldest = outbox.oldestUnanswered();
+        long reachedMs = Math.min(horizon.clockMsAt(oldest.offeredNs()), oldest.newestMs());
+        return reachedMs == Long.MIN_VALUE ? reachedMs : reachedMs + HELD_UP_NS / 1_000_000;
+    }
+
+    private static long drawId() {
+        return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    }
+}

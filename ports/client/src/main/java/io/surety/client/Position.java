@@ -1,0 +1,14 @@
+package io.surety.client;
+
+/**
+ * Where a program stood when it offered some readings.
+ *
+ * @param offeredNs when it would have offered them, had it never waited for room
+ * @param newestMs the end of the newest second that it had reached. One that waits for each verdict shows its lag only by this.
+ */
+record Position(long offeredNs, long newestMs) {
+    Position earliest(Position other) {
+        return new Position(
+                offeredNs - other.offeredNs < 0 ? offeredNs : other.offeredNs, Math.min(newestMs, other.newestMs));
+    }
+}
