@@ -20,7 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -57,7 +57,7 @@ final class WaitingSenders {
     private record Target(long streamId, int partition, long holdUp) {}
 
     private static final class Untold {
-        final SortedSet<Long> slides = new TreeSet<>();
+        final NavigableSet<Long> slides = new TreeSet<>();
         long passedMs = Long.MIN_VALUE;
     }
 
@@ -231,8 +231,8 @@ final class WaitingSenders {
         // nothing.
         long extraMs = Math.clamp(stream.schema().latenessMs() - AwaitedSlides.NOTICE_LASTS_MS, 0, LONGEST_BACKOFF_MS);
         long passed = news.passedMs < 0 ? Long.MIN_VALUE : stream.timetable().dueThrough(news.passedMs);
-        List<Long> due = List.copyOf(news.slides.headSet(firstUndue));
-        List<Long> undue = List.copyOf(news.slides.tailSet(firstUndue));
+        List<Long> due = List.copyOf(news.slides.headSet(firstUndue, false));
+        List<Long> undue = List.copyOf(news.slides.tailSet(firstUndue, true));
         if (!due.isEmpty()) {
             tell(stream, keys, blocks -> new Notice(blocks, due, extraMs, true, target.holdUp, passed));
         }
