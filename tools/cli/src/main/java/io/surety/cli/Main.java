@@ -45,6 +45,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             BenchShardCommand.class,
             BenchMergeCommand.class,
+            BenchTimesCommand.class,
         })
 public final class Main {
     @Option(

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Logs what the node's cores did, forty times a second, by Linux's accounts. It runs only while milestones are logged,
- * since it takes a fiftieth of a core. Times are microseconds since the line before.
+ * since it takes a thirtieth of a core. Times are microseconds since the line before.
  */
 public final class TimeSpent {
     /** Threads, by how the kernel's names for them begin. */
@@ -76,6 +76,9 @@ public final class TimeSpent {
     private static final Logger LOG = LoggerFactory.getLogger("Milestone");
     private static final File THREADS = new File("/proc/self/task");
     private static final long EVERY_MS = 25;
+    /** Listing the threads, and reading those of no group, would take as long as all the rest. */
+    private static final int ALL_EVERY = 7;
+
     private static final long TICK_MICROS = 10_000;
 
     private final BitSet cores = new HostCpu().affinity();
@@ -83,6 +86,8 @@ public final class TimeSpent {
     private final Map<String, Watched> threads = new HashMap<>();
     private final Map<String, Long> totals = new HashMap<>();
     private final byte[] buffer = new byte[1 << 16];
+
+    private long samples;
 
     private TimeSpent() {}
 
@@ -118,7 +123,8 @@ public final class TimeSpent {
     }
 
     private void addThreads(StringBuilder line) throws IOException {
-        for (String id : Objects.requireNonNullElse(THREADS.list(), new String[0])) {
+        boolean all = samples++ % ALL_EVERY == 0;
+        for (String id : Objects.requireNonNullElse(all ? THREADS.list() : null, new String[0])) {
             try {
                 if (!threads.containsKey(id)) {
                     threads.put(id, new Watched(new File(THREADS, id)));
@@ -134,6 +140,9 @@ public final class TimeSpent {
         int logsOnDisk = 0;
         for (var each = threads.values().iterator(); each.hasNext(); ) {
             Watched thread = each.next();
+            if (!all && thread.group == Group.REST && thread.samples > 1) {
+                continue;
+            }
             try {
                 // A new thread has its parent's name for a moment.
                 if (thread.samples++ < 2 || thread.group.isLoop() || thread.group == Group.LOG) {

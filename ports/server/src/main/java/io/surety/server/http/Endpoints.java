@@ -20,6 +20,8 @@ import io.surety.server.request.Merger;
 import io.surety.server.request.Routes;
 import io.surety.server.watch.MeteredGateway;
 import io.surety.server.webhook.Receivers;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -115,6 +117,7 @@ public final class Endpoints {
                         List.of(),
                         MAX_DOCUMENT_BYTES,
                         _ -> control.status()),
+                endpoint(GET, "/v1/time", _ -> CompletableFuture.completedFuture(time())),
                 open("/health", _ -> health.get()),
                 open("/live", _ -> CompletableFuture.completedFuture(Reply.ok(Map.of("live", true)))),
                 endpoint(GET, "/v1/record", record::get, "from", "until"),
@@ -208,6 +211,11 @@ public final class Endpoints {
                 taskId == null ? null : ScopedId.resolve(clusterId, HexFormat.fromHexDigitsToLong(taskId)),
                 parameters.flag("progress"),
                 parameters.flag("after_failure") ? ResultQuery.Leaps.OVER_IDLE_AND_FAILED : ResultQuery.Leaps.NEVER);
+    }
+
+    /** It calls on no other thread, so that a client can time it. */
+    private static Reply time() {
+        return Reply.ok(Map.of("epoch_us", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
     }
 
     private static Endpoint open(String path, Function<Request, CompletableFuture<Reply>> handler) {

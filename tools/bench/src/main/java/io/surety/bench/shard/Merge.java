@@ -7,11 +7,7 @@ import io.surety.bench.check.Findings;
 import io.surety.bench.check.GlobalCheck;
 import io.surety.bench.check.Task;
 import io.surety.bench.feed.Ledger;
-import io.surety.bench.times.Machine;
-import io.surety.bench.times.Phase;
-import io.surety.bench.times.TimeTable;
 import io.surety.workload.Trace;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -82,27 +78,6 @@ public final class Merge {
             check(progress);
         }
         return report;
-    }
-
-    /** Where the time of the timed seconds went, given the nodes' logs. */
-    public TimeTable times(List<Machine> nodes) {
-        List<Machine> machines = new ArrayList<>(nodes);
-        shards.forEach(shard -> machines.add(asMachine(shard)));
-        return new TimeTable(machines, plan.firstTimedEnd(), plan.lastEnd(), Plan.LATENESS_SECONDS);
-    }
-
-    private Machine asMachine(ShardRecord shard) {
-        Machine machine = new Machine("shard " + shard.shard());
-        String share = Integer.toString(shard.shard());
-        shard.savedAtMs().forEach((second, atMs) -> machine.ended(Phase.READINGS_SAVED, share, second + 1, atMs));
-        for (ShardRecord.Followed followed : shard.tasks()) {
-            long end = plan.firstEnd();
-            for (long micros : followed.task().exact() ? followed.delaysMicros() : List.<Long>of()) {
-                long atMs = (end + Plan.LATENESS_SECONDS) * 1000 + micros / 1000;
-                machine.ended(Phase.DELIVERED, followed.task().name() + share, end++, atMs);
-            }
-        }
-        return machine;
     }
 
     private void describe() {

@@ -2,6 +2,8 @@ package io.surety.bench.shard;
 
 import io.surety.bench.check.Answer;
 import io.surety.bench.check.Task;
+import io.surety.bench.times.Machine;
+import io.surety.bench.times.Phase;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,6 +65,21 @@ public record ShardRecord(
             int homesChecked,
             int wrong,
             List<String> problems) {}
+
+    /** When its readings were saved and its exact results came. */
+    public Machine asMachine() {
+        Machine machine = new Machine("shard " + shard);
+        String share = Integer.toString(shard);
+        savedAtMs.forEach((second, atMs) -> machine.ended(Phase.READINGS_SAVED, share, second + 1, atMs));
+        for (Followed followed : tasks) {
+            long end = plan.firstEnd();
+            for (long micros : followed.task().exact() ? followed.delaysMicros() : List.<Long>of()) {
+                long atMs = (end + Plan.LATENESS_SECONDS) * 1000 + micros / 1000;
+                machine.ended(Phase.DELIVERED, followed.task().name() + share, end++, atMs);
+            }
+        }
+        return machine;
+    }
 
     public void write(Path file) throws IOException {
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {

@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
 /** When one node or sender ended each phase of each slide, and how it spent its time. Times are the cluster's. */
@@ -27,7 +28,7 @@ public final class Machine {
             Pattern.compile("(\\S+) DEBUG \\S+ Milestone: SPENT ((?:\\w+=-?\\d+ )+paused=\\d+)");
 
     /** A milestone covers every slide since the last. After more than so many, the work was elsewhere meanwhile. */
-    private static final int MOST_SLIDES_AT_ONCE = 120;
+    static final int MOST_SLIDES_AT_ONCE = 120;
 
     private final String name;
     private final Map<Phase, Map<String, NavigableMap<Long, Long>>> endsMs = new EnumMap<>(Phase.class);
@@ -76,6 +77,11 @@ public final class Machine {
             }
         });
         return ends;
+    }
+
+    /** Those at which the phase ended. */
+    Stream<Long> slides(Phase phase) {
+        return endsMs.getOrDefault(phase, Map.of()).values().stream().flatMap(bySlide -> bySlide.keySet().stream());
     }
 
     boolean isNode() {

@@ -59,12 +59,22 @@ public final class TimeTable {
     private final List<Machine> machines;
     private final List<Second> seconds;
 
-    /** For window_ends from the first to the last. */
-    public TimeTable(List<Machine> machines, long firstEnd, long lastEnd, int latenessSeconds) {
+    /** For the closes between two epoch seconds, as far as the machines know of them. */
+    public TimeTable(List<Machine> machines, long firstClose, long lastClose, int latenessSeconds) {
         this.machines = machines;
-        seconds = LongStream.rangeClosed(firstEnd, lastEnd)
-                .mapToObj(end -> second(end, (end + latenessSeconds) * 1000))
+        seconds = machines.stream()
+                .flatMap(machine -> machine.slides(Phase.SECOND_CLOSED))
+                .flatMap(closed -> LongStream.rangeClosed(closed - Machine.MOST_SLIDES_AT_ONCE, closed)
+                        .boxed())
+                .distinct()
+                .sorted()
+                .filter(end -> end + latenessSeconds >= firstClose && end + latenessSeconds <= lastClose)
+                .map(end -> second(end, (end + latenessSeconds) * 1000))
+                .filter(second -> second.steps().containsKey(Phase.SECOND_CLOSED))
                 .toList();
+        if (seconds.isEmpty()) {
+            throw new IllegalArgumentException("no second closed in that time");
+        }
     }
 
     public void print(Consumer<String> out) {
@@ -160,7 +170,6 @@ public final class TimeTable {
                 .sorted(comparingLong(Second::delayMs).reversed())
                 .toList()) {
             if (shown.size() < SLOWEST_SHOWN
-                    && !second.steps().isEmpty()
                     && shown.stream()
                             .allMatch(other -> Math.abs(other.windowEnd() - second.windowEnd()) > SAME_SPELL_SECONDS)) {
                 shown.add(second);

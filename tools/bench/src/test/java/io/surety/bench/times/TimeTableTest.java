@@ -45,7 +45,7 @@ class TimeTableTest {
 
     private static List<String> print(Machine... machines) {
         List<String> lines = new ArrayList<>();
-        new TimeTable(List.of(machines), SLIDE, SLIDE, 5).print(lines::add);
+        new TimeTable(List.of(machines), SLIDE + 5, SLIDE + 5, 5).print(lines::add);
         return lines;
     }
 
