@@ -3,6 +3,7 @@ package io.surety.consensus.replica;
 import io.surety.consensus.model.Entry;
 import io.surety.consensus.model.Message;
 import io.surety.consensus.model.MessageCodec;
+import io.surety.consensus.store.Round;
 import io.surety.platform.Loop;
 import io.surety.platform.Network.Lane;
 import io.surety.protocol.bytes.ByteReader;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 public final class Mail {
     private static final int FORMAT_VERSION = 4;
     private static final int FULL_ENVELOPE_BYTES = 256 << 10;
+
+    /** How long a {@link Round} may wait for the entries of the other groups that this node leads. */
+    private static final int LINGER_MS = 3;
 
     /** Has an envelope written at once, into a buffer of its own. */
     public interface Carrier {
@@ -67,6 +70,7 @@ public final class Mail {
     private final Loop mainLoop;
     private final Carrier carrier;
     private final Ticker ticker;
+    private final Round round;
     private final Map<String, Envelope> envelopes = new LinkedHashMap<>();
     private final Contacts contacts = new Contacts();
     private boolean flushQueued;
@@ -77,6 +81,7 @@ public final class Mail {
         this.ticker = ticker;
         this.mainLoop = mainLoop;
         this.carrier = carrier;
+        this.round = new Round(mainLoop, ticker::nowMs, LINGER_MS, this::sendQuietEntries);
     }
 
     public static Envelope open(ByteReader in) {
@@ -110,8 +115,26 @@ public final class Mail {
     void send(String node, String group, Message message) {
         if (message instanceof Message.SnapshotPart) {
             post(node, Lane.BULK, new Envelope().add(group, message));
-        } else if (makeDue(envelopeFor(node)).add(group, message).entryBytes >= FULL_ENVELOPE_BYTES) {
-            post(node, Lane.URGENT, Objects.requireNonNull(envelopes.remove(node)));
+            return;
+        }
+        Envelope envelope = envelopeFor(node).add(group, message);
+        boolean quiet = message instanceof Message.Append append && append.quiet();
+        if (quiet) {
+            round.add(group);
+        }
+        if (envelope.entryBytes >= FULL_ENVELOPE_BYTES) {
+            envelopes.remove(node);
+            post(node, Lane.URGENT, envelope);
+        } else if (!quiet || quick || !round.isOpen()) {
+            makeDue(envelope);
+        }
+    }
+
+    private void sendQuietEntries() {
+        for (Envelope envelope : envelopes.values()) {
+            if (envelope.hasQuietEntries) {
+                makeDue(envelope);
+            }
         }
     }
 
@@ -143,13 +166,12 @@ public final class Mail {
         return envelopes.computeIfAbsent(node, _ -> new Envelope());
     }
 
-    private Envelope makeDue(Envelope envelope) {
+    private void makeDue(Envelope envelope) {
         envelope.due = true;
         if (!flushQueued) {
             flushQueued = true;
             mainLoop.execute(this::flush);
         }
-        return envelope;
     }
 
     private void flush() {
@@ -168,7 +190,7 @@ public final class Mail {
 
     private boolean hasQuietEntries() {
         for (Envelope envelope : envelopes.values()) {
-            if (envelope.hasQuietEntries) {
+            if (envelope.due && envelope.hasQuietEntries) {
                 return true;
             }
         }

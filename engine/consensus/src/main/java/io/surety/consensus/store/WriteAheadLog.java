@@ -25,11 +25,8 @@ public final class WriteAheadLog {
     /** A group is asked for a snapshot when it alone keeps a segment this many behind the newest. */
     private static final int MAX_SEGMENT_AGE = 16;
 
-    /** Senders' batches come in bursts, by way of several leaders. The first waits so long for the rest, unless hurried. */
-    private static final int LINGER_MS = 2;
-
-    /** A write that follows the last more closely starts no burst, and its sender may be waiting for each reply in turn. */
-    private static final int LEAST_GAP_MS = 10;
+    /** How long a {@link Round} may wait for other leaders' entries, unless it is hurried. */
+    private static final int LINGER_MS = 6;
 
     /** Where a write takes this long, a hurried write does not wait for those before it. */
     private static final int OVERLAP_FROM_MS = 8;
@@ -38,6 +35,7 @@ public final class WriteAheadLog {
     private final LogWriter writer;
     private final NextSegments next;
     private final long segmentBytes;
+    private final Round round;
 
     /** The last few that have records. Numbers do not tell a segment's age, since spare files take some. */
     private final Deque<Long> newest = new ArrayDeque<>();
@@ -67,6 +65,7 @@ public final class WriteAheadLog {
     public WriteAheadLog(Platform platform, long segmentBytes, Map<String, StoredGroup> groups) {
         this.platform = platform;
         this.segmentBytes = segmentBytes;
+        this.round = new Round(platform.mainLoop(), platform.clock()::monotonicMs, LINGER_MS, this::writeSoon);
         SegmentFiles files = new SegmentFiles(platform.disk());
         List<CompletableFuture<Void>> forced = new ArrayList<>();
         for (long stored : files.list()) {
@@ -116,6 +115,7 @@ public final class WriteAheadLog {
     }
 
     public void append(String group, int previousTerm, Entry entry) {
+        round.add(group);
         add(new LogRecord.Appended(group, previousTerm, entry));
     }
 
@@ -194,12 +194,14 @@ public final class WriteAheadLog {
         queued.add(record);
         if (queued.size() == 1 && writer.writesUnderWay() == 0) {
             queuedSinceMs = platform.clock().monotonicMs();
-            if (writer.sinceLastMs() >= LEAST_GAP_MS && queuedSinceMs >= hurriedUntilMs) {
-                writeAfter(LINGER_MS);
-            } else {
+            if (!lingers()) {
                 writeSoon();
             }
         }
+    }
+
+    private boolean lingers() {
+        return round.isOpen() && !hurried && platform.clock().monotonicMs() >= hurriedUntilMs;
     }
 
     private void track(LogRecord record) {
@@ -240,7 +242,7 @@ public final class WriteAheadLog {
             delay.cancel();
             delay = null;
         }
-        if (queued.isEmpty() || !replayIsDurable || !(begun || next.prepare())) {
+        if (queued.isEmpty() || lingers() || !replayIsDurable || !(begun || next.prepare())) {
             return;
         }
         if (writer.writesUnderWay() == 0) {
