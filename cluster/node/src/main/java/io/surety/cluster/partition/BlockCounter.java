@@ -8,10 +8,12 @@ import io.surety.dataflow.host.Guards;
 import io.surety.ingest.replica.Partition;
 import io.surety.mesh.Async;
 import io.surety.operators.counts.SlideCounts;
+import io.surety.operators.counts.ValueCut;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
+import io.surety.query.plan.Measure;
 import io.surety.storage.Span;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
@@ -53,11 +55,12 @@ final class BlockCounter {
     private final LinkedHashMap<Key, Counted> cache = new LinkedHashMap<>();
     private long cachedBytes;
 
-    private record Key(long countsId, long slide, boolean open) {}
+    private record Key(Measure measure, long slide, boolean open) {}
 
     private record Counted(int readings, byte @Nullable [] counts) {
-        byte @Nullable [] slice(ValueRange range) {
-            return counts == null ? null : SlideCounts.slice(counts, range);
+        byte @Nullable [] slice(ValueRange range, @Nullable ValueCut cut) {
+            byte[] slice = counts == null ? null : SlideCounts.slice(counts, range);
+            return slice == null || cut == null ? slice : cut.from(slice);
         }
 
         int bytes() {
@@ -114,7 +117,7 @@ final class BlockCounter {
             boolean open = slide > partition.closedThrough();
             if (open ? hasOutgrown(slide, known) : known != PartitionCalls.Piece.CLOSED && slide > partition.floor()) {
                 Counted counted = countedAt(counts, slide, open);
-                byte[] slice = counted.slice(range);
+                byte[] slice = counted.slice(range, cutOf(counts));
                 pieces.add(new PartitionCalls.Piece(
                         slide,
                         open ? counted.readings : PartitionCalls.Piece.CLOSED,
@@ -136,7 +139,7 @@ final class BlockCounter {
     }
 
     private @Nullable Counted dropOpenUnless(CountsEntry counts, long slide, Predicate<Counted> stillGood) {
-        Key key = new Key(counts.id(), slide, true);
+        Key key = new Key(countedFor(counts), slide, true);
         Counted counted = cache.get(key);
         if (counted == null || stillGood.test(counted)) {
             return counted;
@@ -161,7 +164,7 @@ final class BlockCounter {
                 slide <= through;
                 slide = blocks.log().nextItem(slide)) {
             Counted counted = countedAt(counts, slide, false);
-            byte[] slice = counted.slice(range);
+            byte[] slice = counted.slice(range, cutOf(counts));
             if (slice != null) {
                 items.add(new Span.Item(slide, slice));
             }
@@ -174,7 +177,7 @@ final class BlockCounter {
     }
 
     private Counted countedAt(CountsEntry counts, long slide, boolean open) {
-        Key key = new Key(counts.id(), slide, open);
+        Key key = new Key(countedFor(counts), slide, open);
         Counted counted =
                 open ? dropOpenUnless(counts, slide, known -> !hasOutgrown(slide, known.readings)) : cache.get(key);
         if (counted == null) {
@@ -187,7 +190,7 @@ final class BlockCounter {
                         block.size(),
                         guardOf(counts)
                                 .answer(() -> SlideCounts.of(
-                                        counts.measure(),
+                                        key.measure,
                                         source.schema(),
                                         block,
                                         source.keys(),
@@ -198,6 +201,15 @@ final class BlockCounter {
             cachedBytes += counted.bytes();
         }
         return counted;
+    }
+
+    private Measure countedFor(CountsEntry counts) {
+        ValueCut cut = cutOf(counts);
+        return cut == null ? counts.measure() : cut.whole();
+    }
+
+    private @Nullable ValueCut cutOf(CountsEntry counts) {
+        return ValueCut.of(counts.measure(), partition.blocks().schema());
     }
 
     /** Counting keeps no state, so only a guard that has stopped it is worth keeping. */
