@@ -32,6 +32,9 @@ public interface Platform {
     /** A loop of its own for the controller's plans, since every result waits for its commits. */
     Loop controllerLoop();
 
+    /** A loop of its own for encoding and decoding large documents, which would hold up heartbeats or results. */
+    Loop documentLoop();
+
     /** One of a fixed set of loops for writing results, so that a subscriber's first 60,000 rows delay no partition. */
     Loop subscriberLoop(int number);
 

@@ -93,10 +93,11 @@ public final class ControlCalls {
     public static final Method<Fenced, Long> FENCED = edit("fenced", Codec.json(Fenced.class));
     public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));
 
-    public static final Method<Apply, Outcome> APPLY =
-            new Method<>("apply", Network.Lane.URGENT, Codec.json(Apply.class), Codec.json(Outcome.class));
+    public static final Method<Apply, Outcome> APPLY = new Method<>(
+                    "apply", Network.Lane.URGENT, Codec.json(Apply.class), Codec.json(Outcome.class))
+            .withDocuments();
     public static final Method<Boolean, Report> REPORT =
-            new Method<>("report", Network.Lane.URGENT, Codec.BOOLEAN, Codec.json(Report.class));
+            new Method<>("report", Network.Lane.URGENT, Codec.BOOLEAN, Codec.json(Report.class)).withDocuments();
 
     /** The whole {@link History}, encoded. */
     public static final Method<Boolean, byte[]> HISTORY =
@@ -108,11 +109,11 @@ public final class ControlCalls {
 
     /** Asked of any control replica, by a control node: its state, once that is newer than the given version. */
     public static final Method<Long, ControlState.Update> WATCH =
-            new Method<>("control.watch", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC);
+            new Method<>("control.watch", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC).withDocuments();
 
     /** Asked of any node, by one whose controllers do not answer and may all have moved: its copy of the state. */
     public static final Method<Long, ControlState.Update> PEEK =
-            new Method<>("control.peek", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC);
+            new Method<>("control.peek", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC).withDocuments();
 
     /** Asked of any node: replies once it acts on the given version. */
     public static final Method<Long, Boolean> CATCH_UP =

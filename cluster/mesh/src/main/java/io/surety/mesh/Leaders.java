@@ -61,20 +61,20 @@ public final class Leaders {
     public static final class Office {
         private final Group<?> group;
         private final Loop loop;
+        private final Documents documents;
         private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
 
         private final Map<String, Function<?, ? extends CompletableFuture<?>>> direct = new ConcurrentHashMap<>();
 
-        private Office(Group<?> group, Loop loop) {
+        private Office(Group<?> group, Loop loop, Documents documents) {
+            this.documents = documents;
             this.group = group;
             this.loop = loop;
         }
 
         /** The handler runs on the replica's loop. */
         public <Q, A> void serve(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
-            handlers.put(
-                    method.name(),
-                    request -> Async.call(loop, () -> method.encoded(handler).apply(request)));
+            handlers.put(method.name(), documents.encoded(loop, method, handler));
         }
 
         /**
@@ -103,7 +103,7 @@ public final class Leaders {
     }
 
     public Office open(String name, Group<?> group, Loop replicaLoop) {
-        Office office = new Office(group, replicaLoop);
+        Office office = new Office(group, replicaLoop, new Documents(platform));
         offices.put(name, office);
         return office;
     }

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One question put to equivalent replicas in turn, until one answers or each has refused. */
+/** One question put to equivalent replicas in turn, until one answers or each has refused. Used on the main loop. */
 final class Race<A> {
     private static final long ASK_AGAIN_MS = 100;
 
@@ -18,54 +18,60 @@ final class Race<A> {
     private final List<String> replicas;
     private final long patienceMs;
     private final Function<String, CompletableFuture<A>> call;
-    private final CompletableFuture<Answer<A>> result = new CompletableFuture<>();
+    private final CompletableFuture<Answer<A>> result;
     private final Set<String> refused = new HashSet<>();
-    private Loop.@Nullable Timer timer;
+    private volatile Loop.@Nullable Timer timer;
     private int asked;
 
-    Race(Loop loop, List<String> replicas, long patienceMs, Function<String, CompletableFuture<A>> call) {
+    /** @param result completed on whichever loop has the answer, which spares one on this node a turn of the main loop */
+    Race(
+            Loop loop,
+            List<String> replicas,
+            long patienceMs,
+            Function<String, CompletableFuture<A>> call,
+            CompletableFuture<Answer<A>> result) {
+        this.result = result;
         this.loop = loop;
         this.replicas = replicas;
         this.patienceMs = patienceMs;
         this.call = call;
     }
 
-    CompletableFuture<Answer<A>> result() {
-        return result;
-    }
-
-    /** Asks so many at once. */
+    /** Asks so many at once, even if one of them has the answer at hand. With no patience, that is all of them. */
     void start(int first) {
-        do {
-            askNext();
-        } while (asked < Math.min(first, replicas.size()) && !result.isDone());
+        if (replicas.isEmpty()) {
+            result.completeExceptionally(SuretyException.unavailable("no replica is known"));
+        }
+        while (asked < replicas.size() && (asked < Math.max(1, first) || patienceMs == 0)) {
+            ask(replicas.get(asked++));
+        }
+        awaitAnswer();
     }
 
     private void askNext() {
         cancelTimer();
-        if (replicas.isEmpty()) {
-            result.completeExceptionally(SuretyException.unavailable("no replica is known"));
+        if (!result.isDone() && asked < replicas.size()) {
+            ask(replicas.get(asked++));
+            awaitAnswer();
         }
-        if (result.isDone() || asked == replicas.size()) {
-            return;
-        }
-        ask(replicas.get(asked++));
-        if (patienceMs == 0) {
-            askNext();
-        } else {
+    }
+
+    private void awaitAnswer() {
+        if (!result.isDone() && asked < replicas.size()) {
             timer = loop.schedule(patienceMs, this::askNext);
         }
     }
 
     private void ask(String node) {
-        Async.when(
-                loop,
-                call.apply(node),
-                value -> {
-                    cancelTimer();
-                    result.complete(new Answer<>(node, value));
-                },
-                refusal -> onRefusal(node, refusal));
+        var _ = call.apply(node).handle((value, failure) -> {
+            if (failure == null) {
+                cancelTimer();
+                result.complete(new Answer<>(node, value));
+            } else if (!result.isDone() || !(failure instanceof SuretyException)) {
+                loop.execute(() -> onRefusal(node, Async.expected(failure)));
+            }
+            return node;
+        });
     }
 
     private void onRefusal(String node, SuretyException refusal) {
@@ -85,9 +91,9 @@ final class Race<A> {
     }
 
     private void cancelTimer() {
-        if (timer != null) {
-            timer.cancel();
-            timer = null;
+        Loop.Timer running = timer;
+        if (running != null) {
+            running.cancel();
         }
     }
 }

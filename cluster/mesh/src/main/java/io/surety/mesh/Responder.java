@@ -24,6 +24,7 @@ final class Responder {
     private final Loop loop;
     private final Clock clock;
     private final Messenger messenger;
+    private final Documents documents;
     private final Map<String, Service<?, ?>> services = new HashMap<>();
     private final LinkedHashSet<Long> recentRequests = new LinkedHashSet<>();
     private final LinkedHashMap<Long, Long> unansweredSinceMs = new LinkedHashMap<>();
@@ -38,6 +39,7 @@ final class Responder {
         this.loop = platform.mainLoop();
         this.clock = platform.clock();
         this.messenger = messenger;
+        this.documents = new Documents(platform);
         messenger.handle(Messenger.Kind.REQUEST, this::onRequest);
         messenger.handle(Messenger.Kind.ENQUIRY, this::onEnquiry);
     }
@@ -104,11 +106,13 @@ final class Responder {
     private <Q, A> void answer(String from, long id, Service<Q, A> service, ByteReader message) {
         Method<Q, A> method = service.method;
         try {
-            Async.when(
-                    loop,
-                    service.handler.apply(method.request().readAll(message)),
-                    reply -> reply(from, id, method, reply),
-                    refusal -> refuse(from, id, refusal));
+            CompletableFuture<A> reply = service.handler.apply(method.request().readAll(message));
+            if (method.documents()) {
+                CompletableFuture<byte[]> encoded = reply.thenCompose(value -> documents.encodeReply(method, value));
+                replyWhenDone(from, id, method.lane(), Codec.AS_IT_IS, encoded);
+            } else {
+                replyWhenDone(from, id, method.lane(), method.reply(), reply);
+            }
         } catch (SuretyException refusal) {
             refuse(from, id, refusal);
         } catch (MalformedBytesException e) {
@@ -122,15 +126,20 @@ final class Responder {
         return SuretyException.unavailable(message + " is malformed: " + cause.getMessage());
     }
 
+    private <A> void replyWhenDone(
+            String node, long id, Network.Lane lane, Codec<A> codec, CompletableFuture<A> reply) {
+        Async.when(loop, reply, value -> reply(node, id, lane, codec, value), refusal -> refuse(node, id, refusal));
+    }
+
     /** A reply that is too large must not halt this node, or the caller would halt each replica in turn. */
-    private <A> void reply(String node, long id, Method<?, A> method, A reply) {
+    private <A> void reply(String node, long id, Network.Lane lane, Codec<A> codec, A reply) {
         unansweredSinceMs.remove(id);
         try {
             messenger.send(
                     node,
-                    method.lane(),
+                    lane,
                     Messenger.Kind.REPLY,
-                    out -> method.reply().write(out.putLong(id).putBoolean(true), reply));
+                    out -> codec.write(out.putLong(id).putBoolean(true), reply));
         } catch (SuretyException tooLarge) {
             refuse(node, id, tooLarge);
         }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -36,17 +37,27 @@ public final class Rpc {
     private final Responder responder;
     private final Detours detours;
     private final Timeouts timeouts;
+    private final Documents documents;
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
     private volatile Set<String> cold = Set.of();
     private long nextCallId;
 
-    /** @param hedged whether others were asked at the same time, so that nobody waits for this one to fail */
-    private record Call<A>(
-            String node, Network.Lane lane, long sentMs, boolean hedged, Codec<A> codec, CompletableFuture<A> result) {
+    /**
+     * Who else is asked the same.
+     *
+     * @param hedged whether they were asked at the same time, so that nobody waits for this one to fail
+     */
+    private record Rivals(boolean hedged, BooleanSupplier haveAnswered) {
+        static final Rivals NONE = new Rivals(false, () -> false);
+    }
+
+    private record Call<A>(String node, Method<?, A> method, long sentMs, Rivals rivals, CompletableFuture<A> result) {
         void complete(ByteReader reply) {
             try {
-                if (reply.getBoolean()) {
-                    result.complete(codec.readAll(reply));
+                if (rivals.haveAnswered.getAsBoolean()) {
+                    result.completeExceptionally(SuretyException.unavailable("another replica answered first"));
+                } else if (reply.getBoolean()) {
+                    result.complete(method.reply().readAll(reply));
                 } else {
                     result.completeExceptionally(
                             new SuretyException(CODES[reply.getCount(CODES.length - 1)], reply.getString()));
@@ -63,6 +74,7 @@ public final class Rpc {
         this.messenger = messenger;
         this.peers = peers;
         this.timeouts = new Timeouts(clock);
+        this.documents = new Documents(platform);
         this.responder = new Responder(platform, messenger);
         this.detours = new Detours(loop, this, peers);
         // Ids start at random, so that no reply to another run or node is taken for this one's.
@@ -79,17 +91,20 @@ public final class Rpc {
 
     /** Fails once the node stops answering pings, or the request or its reply proves lost. The request may have run even so. */
     public <Q, A> CompletableFuture<A> call(String node, Method<Q, A> method, Q request) {
-        return call(node, method, request, false);
+        return Async.call(loop, () -> begin(node, method, request, Rivals.NONE));
     }
 
-    private <Q, A> CompletableFuture<A> call(String node, Method<Q, A> method, Q request, boolean hedged) {
-        return Async.call(
-                loop,
+    /** Called on the main loop. */
+    private <Q, A> CompletableFuture<A> begin(String node, Method<Q, A> method, Q request, Rivals rivals) {
+        CompletableFuture<A> result = new CompletableFuture<>();
+        Async.run(
                 () -> timeouts.watch(
                         node,
                         node.equals(peers.self())
                                 ? responder.callHere(method, request)
-                                : peers.approach(node, () -> send(node, method, request, hedged))));
+                                : peers.approach(node, () -> send(node, method, request, rivals))),
+                result);
+        return result;
     }
 
     /**
@@ -117,17 +132,19 @@ public final class Rpc {
             List<String> replicas, int first, long patienceMs, Method<Q, A> method, Q request) {
         boolean detour = mayBeCutFromMost(replicas);
         long waitMs = detour ? 0 : patienceMs;
-        boolean hedged = (waitMs == 0 || first > 1) && replicas.size() > 1;
+        CompletableFuture<Answer<A>> result = new CompletableFuture<>();
+        Rivals rivals = new Rivals((waitMs == 0 || first > 1) && replicas.size() > 1, result::isDone);
         Race<A> race = new Race<>(
                 loop,
                 coldLast(replicas),
                 waitMs,
-                node -> detour ? callAnyWay(node, method, request, hedged) : call(node, method, request, hedged));
+                node -> detour ? beginAnyWay(node, method, request, rivals) : begin(node, method, request, rivals),
+                result);
         loop.execute(() -> {
             replicas.forEach(peers::mayCall);
             race.start(first);
         });
-        return race.result();
+        return result;
     }
 
     /** This node keeps its place. While it is cold, its own work matters only if a warm one has fallen silent. */
@@ -142,11 +159,11 @@ public final class Rpc {
 
     /** Goes on with the replica that gave an {@link Answer}, which may have come through another node. */
     public <Q, A> CompletableFuture<A> followUp(String node, Method<Q, A> method, Q request) {
-        return callAnyWay(node, method, request, false);
+        return Async.call(loop, () -> beginAnyWay(node, method, request, Rivals.NONE));
     }
 
-    private <Q, A> CompletableFuture<A> callAnyWay(String node, Method<Q, A> method, Q request, boolean hedged) {
-        CompletableFuture<A> direct = call(node, method, request, hedged);
+    private <Q, A> CompletableFuture<A> beginAnyWay(String node, Method<Q, A> method, Q request, Rivals rivals) {
+        CompletableFuture<A> direct = begin(node, method, request, rivals);
         return peers.reachable(node) ? direct : Async.recover(loop, direct, _ -> detours.call(node, method, request));
     }
 
@@ -192,7 +209,7 @@ public final class Rpc {
         return responder.callHere(method, request);
     }
 
-    private <Q, A> CompletableFuture<A> send(String node, Method<Q, A> method, Q request, boolean hedged) {
+    private <Q, A> CompletableFuture<A> send(String node, Method<Q, A> method, Q request, Rivals rivals) {
         long id = nextCallId++;
         CompletableFuture<A> result = new CompletableFuture<>();
         messenger.send(
@@ -200,7 +217,7 @@ public final class Rpc {
                 method.lane(),
                 Messenger.Kind.REQUEST,
                 out -> method.request().write(out.putLong(id).putString(method.name()), request));
-        calls.put(id, new Call<>(node, method.lane(), clock.monotonicMs(), hedged, method.reply(), result));
+        calls.put(id, new Call<>(node, method, clock.monotonicMs(), rivals, result));
 
         return result;
     }
@@ -208,7 +225,7 @@ public final class Rpc {
     private Stream<String> awaited() {
         long overdueMs = clock.monotonicMs() - ENQUIRE_AFTER_MS;
         return calls.values().stream()
-                .filter(call -> !call.result.isDone() && (!call.hedged || call.sentMs <= overdueMs))
+                .filter(call -> !call.result.isDone() && (!call.rivals.hedged || call.sentMs <= overdueMs))
                 .map(Call::node);
     }
 
@@ -221,7 +238,7 @@ public final class Rpc {
         Map<Route, List<Long>> overdue = new LinkedHashMap<>();
         calls.forEach((id, call) -> {
             if (call.sentMs <= sentByMs) {
-                overdue.computeIfAbsent(new Route(call.node, call.lane), _ -> new ArrayList<>())
+                overdue.computeIfAbsent(new Route(call.node, call.method.lane()), _ -> new ArrayList<>())
                         .add(id);
             }
         });
@@ -235,7 +252,10 @@ public final class Rpc {
 
     private void onReply(String from, ByteReader message) {
         Call<?> call = calls.remove(message.getLong());
-        if (call != null) {
+        if (call != null && Documents.isLong(call.method, message.remaining())) {
+            ByteReader kept = new ByteReader(message.getRaw(message.remaining()));
+            documents.execute(() -> call.complete(kept));
+        } else if (call != null) {
             call.complete(message);
         }
     }

@@ -45,6 +45,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     private final List<HostLoop> diskLoops;
     private final HostLoop controlLoop;
     private final HostLoop controllerLoop;
+    private final HostLoop documentLoop;
     private final List<HostLoop> workers;
     private final List<HostLoop> subscriberLoops;
     private final HostNetwork network;
@@ -68,6 +69,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
         this.diskLoops = loops("log", SMALL_FILES_LOOP + 1);
         this.controlLoop = new HostLoop(new DefaultEventExecutor(threads("control")), halt);
         this.controllerLoop = new HostLoop(new DefaultEventExecutor(threads("controller")), halt);
+        this.documentLoop = new HostLoop(new DefaultEventExecutor(threads("documents")), halt);
         this.workers = loopPerCore("worker", 0);
         this.subscriberLoops = loopPerCore("results", 1);
         this.network = new HostNetwork(eventLoop, mainLoop, blockingCalls, tls, halt);
@@ -163,6 +165,11 @@ public final class HostPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public Loop documentLoop() {
+        return documentLoop;
+    }
+
+    @Override
     public Disk disk() {
         return disk;
     }
@@ -197,6 +204,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
         diskLoops.forEach(HostLoop::stop);
         controlLoop.stop();
         controllerLoop.stop();
+        documentLoop.stop();
         workers.forEach(HostLoop::stop);
         subscriberLoops.forEach(HostLoop::stop);
         blockingCalls.close();

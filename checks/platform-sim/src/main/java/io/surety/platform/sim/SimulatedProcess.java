@@ -24,7 +24,8 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     private static final int DISK_COMPLETIONS = 2;
     private static final int CONTROLLER_LOOP = 3;
     private static final int CONTROL_LOOP = 4;
-    private static final int FIRST_WORKER = 5;
+    private static final int DOCUMENT_LOOP = 5;
+    private static final int FIRST_WORKER = 6;
 
     private final SimulatedMachine machine;
     private final long heapBytes;
@@ -190,6 +191,11 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     @Override
     public SimulatedLoop controllerLoop() {
         return loops.get(CONTROLLER_LOOP);
+    }
+
+    @Override
+    public Loop documentLoop() {
+        return loops.get(DOCUMENT_LOOP);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.surety.control.view;
 import io.surety.control.ControlCalls;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
+import io.surety.mesh.Documents;
 import io.surety.mesh.Leaders;
 import io.surety.mesh.Links;
 import io.surety.mesh.Method;
@@ -11,6 +12,7 @@ import io.surety.platform.Network;
 import io.surety.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ final class Uplink {
 
     private final Links links;
     private final Loop loop;
+    private final Documents documents;
     private final Supplier<List<String>> controllers;
     private final Supplier<List<String>> parents;
     private @Nullable SharedReport report;
@@ -54,6 +57,7 @@ final class Uplink {
     Uplink(Links links, Supplier<List<String>> controllers, Supplier<List<String>> parents) {
         this.links = links;
         this.loop = links.platform().mainLoop();
+        this.documents = new Documents(links.platform());
         this.controllers = controllers;
         this.parents = parents;
         links.rpc()
@@ -61,16 +65,23 @@ final class Uplink {
     }
 
     <Q, A> CompletableFuture<A> ask(Method<Q, A> method, Q request, long mapVersion, long patienceMs) {
-        return Async.map(
-                loop,
-                pass(new Errand(method.name(), method.request().encode(request), mapVersion, patienceMs, 0)),
-                method.reply()::decode);
+        return carry(method, request, bytes -> pass(new Errand(method.name(), bytes, mapVersion, patienceMs, 0)));
     }
 
     /** The same, through a given node. */
     <Q, A> CompletableFuture<A> askThrough(String node, Method<Q, A> method, Q request, long patienceMs) {
-        Errand errand = new Errand(method.name(), method.request().encode(request), 0, patienceMs, 1);
-        return Async.map(loop, links.rpc().call(node, UP, errand), method.reply()::decode);
+        return carry(
+                method,
+                request,
+                bytes -> links.rpc().call(node, UP, new Errand(method.name(), bytes, 0, patienceMs, 1)));
+    }
+
+    /** Completes on the main loop. */
+    private <Q, A> CompletableFuture<A> carry(
+            Method<Q, A> method, Q request, Function<byte[], CompletableFuture<byte[]>> send) {
+        CompletableFuture<A> reply = Async.then(loop, documents.encodeRequest(method, request), send)
+                .thenCompose(bytes -> documents.decodeReply(method, bytes));
+        return Async.map(loop, reply, Function.identity());
     }
 
     private CompletableFuture<byte[]> share(Errand errand) {
