@@ -23,6 +23,7 @@ import io.surety.control.planning.KeyRoom;
 import io.surety.control.planning.Loads;
 import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;
+import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.load.BackgroundPace;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -97,9 +99,9 @@ public final class Controller {
         this.adoptions = new Adoptions(links, replica);
         this.recorder = new Recorder(links, replica);
         this.deletions = new Deletions(links, replica, recorder, this::takeSurvey, this::barrier);
-        this.joins = new SharedCommits(loop, this::editMembers);
-        this.barriers = new SharedCommits(loop, this::edit);
-        this.taskDeletions = new SharedCommits(loop, this::edit);
+        this.joins = new SharedCommits(loop, change -> edits.add(() -> draftAt(replica.bestTimeMs()), change));
+        this.barriers = new SharedCommits(loop, change -> edits.add(this::draft, change));
+        this.taskDeletions = new SharedCommits(loop, change -> edits.add(this::draft, change));
         this.queries = new QueryDesk(replica, links.platform().clock());
         this.senders = new SenderDesk(links, replica, barriers);
         this.splitter = new Splitter(links, loop);
@@ -195,9 +197,16 @@ public final class Controller {
 
     /** Deletions that wait together share a commit, since each new map costs every replica a turn. */
     CompletableFuture<Long> deleteTask(ControlCalls.Delete order) {
-        Consumer<Draft> delete =
-                draft -> UserEdits.deleteTask(draft, order.name(), replica.machine()::decidedThrough, order.request());
-        return deletions.ofTask(order.name(), () -> keepingRefusal(order.request(), taskDeletions.add(delete, 0)));
+        Edits.Change delete = draft -> {
+            Map<FeedId, Long> decided = new HashMap<>();
+            replica.machine()
+                    .feeds()
+                    .forEach(feed -> decided.put(feed.id(), replica.machine().decidedThrough(feed.id())));
+            return () -> UserEdits.deleteTask(
+                    draft, order.name(), feed -> Objects.requireNonNull(decided.get(feed)), order.request());
+        };
+        return deletions.ofTask(
+                order.name(), () -> keepingRefusal(order.request(), taskDeletions.addInParts(delete, 0)));
     }
 
     public CompletableFuture<Long> drain(ControlCalls.Drain order) {

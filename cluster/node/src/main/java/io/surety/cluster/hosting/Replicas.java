@@ -23,7 +23,9 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.load.LoadMeter;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Work;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +56,7 @@ public final class Replicas {
     private final Map<String, PartLoop> unstarted = new HashMap<>();
     private final Map<String, AtomicReference<@Nullable ControlState>> untold = new HashMap<>();
     private final Set<String> knownSideGroups = new HashSet<>();
+    private final Deque<Runnable> rangesToStart = new ArrayDeque<>();
     private final Inquests inquests;
     private final LoadMeter meter;
     private final Combiners combiners;
@@ -93,10 +96,26 @@ public final class Replicas {
         rangesWait = false;
         ControlState state = services.control().state();
         if (state.map().version() == placedVersion) {
-            place(state.map());
+            startSomeRanges();
             List.copyOf(unstarted.keySet()).stream()
                     .sorted()
                     .forEach(name -> tell(name, Objects.requireNonNull(hosted.get(name)), state));
+        }
+    }
+
+    private void startSomeRanges() {
+        if (rangesWait) {
+            return;
+        }
+        for (int started = 0; started < NEW_RANGES_AT_ONCE && !rangesToStart.isEmpty(); started++) {
+            rangesToStart.remove().run();
+        }
+        if (!rangesToStart.isEmpty()) {
+            rangesWait = true;
+            services.links()
+                    .platform()
+                    .mainLoop()
+                    .schedule(services.pace().outsideQuiet(NEW_RANGES_GAP_MS), this::startMoreRanges);
         }
     }
 
@@ -124,7 +143,7 @@ public final class Replicas {
         Set<String> unwanted = new TreeSet<>(hosted.keySet());
         inTransit.clear();
         placements.clear();
-        int newRanges = rangesWait ? NEW_RANGES_AT_ONCE : 0;
+        rangesToStart.clear();
         for (StreamEntry stream : map.startedStreams()) {
             for (PartitionEntry partition : stream.partitions()) {
                 FeedId blocks = FeedId.blocks(stream.id(), partition.number());
@@ -155,25 +174,21 @@ public final class Replicas {
                     int range = index;
                     FeedId ring = FeedId.counts(counts.id(), range);
                     boolean settled = counts.standing() == Standing.SETTLED;
-                    if (!settled && isNewHere(ring, counts.ranges().get(range)) && ++newRanges > NEW_RANGES_AT_ONCE) {
-                        continue;
-                    }
-                    host(
+                    Runnable start = () -> host(
                             settled ? new Work.Ingest(stream.id()) : new Work.Counts(counts.id()),
                             ring,
                             counts.ranges().get(range).placement(),
                             unwanted,
                             loop -> new RangeHost(services, loop, catchUps, stream, counts, range));
+                    if (!settled && isNewHere(ring, counts.ranges().get(range))) {
+                        rangesToStart.add(start);
+                    } else {
+                        start.run();
+                    }
                 }
             }
         }
-        if (newRanges > NEW_RANGES_AT_ONCE && !rangesWait) {
-            rangesWait = true;
-            services.links()
-                    .platform()
-                    .mainLoop()
-                    .schedule(services.pace().outsideQuiet(NEW_RANGES_GAP_MS), this::startMoreRanges);
-        }
+        startSomeRanges();
         map.sideGroups().forEach(group -> placeSideGroup(map, group, unwanted));
         for (String name : unwanted) {
             Hosted host = Objects.requireNonNull(hosted.remove(name));

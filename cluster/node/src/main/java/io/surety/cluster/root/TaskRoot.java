@@ -337,13 +337,20 @@ final class TaskRoot {
         };
         Async.when(
                 control.loop(),
-                decisions.isEmpty() ? commits.prove() : commits.decide(decisions),
+                decisions.isEmpty() ? commits.prove() : commits.decide(decisions, turnsFor(decisions)),
                 _ -> {
                     justProven = true;
                     done.run();
                     justProven = false;
                 },
                 _ -> control.loop().schedule(RETRY_DELAY_MS, done));
+    }
+
+    /** A header has its time, and so must not wait behind other tasks' work. */
+    private Loop turnsFor(List<ControlMachine.Decision> decisions) {
+        return decisions.getLast().feed().kind() == FeedId.Kind.RESULTS
+                ? control.loop()
+                : control.loop().forWork(new Work.Task(taskId));
     }
 
     private TaskEntry task() {
