@@ -8,13 +8,16 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -44,6 +47,15 @@ final class RandomGraph {
 
     final Map<String, Query> tasks = new LinkedHashMap<>();
 
+    /** By task and window_end, the revision that the cluster says made a result. The models ask only when they are checked. */
+    final Map<String, NavigableMap<Long, Integer>> madeBy = new HashMap<>();
+
+    /** By task, from revision 1 on. */
+    private final Map<String, List<Query>> revisions = new HashMap<>();
+
+    /** Those that the query which is being drawn may read. */
+    private List<String> readable = List.of();
+
     private final Grid grid;
     private final Random random;
 
@@ -54,16 +66,67 @@ final class RandomGraph {
 
     /** Returns its manifest. */
     String addTask() {
+        readable = List.copyOf(tasks.keySet());
         Query query = query(2);
         String name = "t" + tasks.size();
-        tasks.put(name, query);
-        return "tasks: {" + name + ": {sql: \"" + query.sql + "\", contract: {ceiling: 6s}}}";
+        revisions.put(name, new ArrayList<>(List.of(query)));
+        QueryModel model = QueryModel.revised(query.model.slideSeconds(), end -> revisionAt(name, end).model);
+        tasks.put(name, new Query(query.sql, query.labels, query.keys, model));
+        return manifestOf(name, query, 1);
+    }
+
+    /** Gives some task an unrelated query of the same shape, or if the cluster takes none of those, a variant of its own. */
+    String revise(Predicate<String> apply) {
+        String name = pick(tasks.keySet());
+        List<Query> earlier = revisions.get(name);
+        Query old = earlier.getLast();
+        readable =
+                tasks.keySet().stream().takeWhile(other -> !other.equals(name)).toList();
+        Query variant = selected(
+                new Query(
+                        "(" + old.sql + ") AS x",
+                        old.labels,
+                        old.keys,
+                        old.model.then(all -> all.map(
+                                row -> with(row, "a", row.get("a") instanceof Long a ? (Object) (a + 1) : null)))),
+                "a + 1",
+                "");
+        Iterator<Query> candidates = Stream.concat(
+                        Stream.generate(() -> query(2))
+                                .limit(200)
+                                .filter(other -> other.labels.equals(old.labels)
+                                        && other.keys.equals(old.keys)
+                                        && other.model.slideSeconds() == old.model.slideSeconds())
+                                .limit(3)
+                                .toList()
+                                .stream(),
+                        Stream.of(variant, old))
+                .iterator();
+        Query taken = candidates.next();
+        while (!apply.test(manifestOf(name, taken, earlier.size() + 1))) {
+            taken = candidates.next();
+        }
+        earlier.add(taken);
+        return name;
+    }
+
+    int newestRevisionOf(String task) {
+        return revisions.get(task).size();
+    }
+
+    Query revisionAt(String task, long windowEnd) {
+        Map.Entry<Long, Integer> known = madeBy.get(task).floorEntry(windowEnd);
+        return revisions.get(task).get((known == null ? madeBy.get(task).firstEntry() : known).getValue() - 1);
+    }
+
+    private static String manifestOf(String name, Query query, int revision) {
+        return "tasks: {%s: {sql: \"%s\", contract: {ceiling: 6s}, revision: %d}}".formatted(name, query.sql, revision);
     }
 
     private Query query(int depth) {
         return switch (depth == 0 ? 0 : random.nextInt(8)) {
             case 0 -> grouped(readings());
-            case 1 -> tasks.isEmpty() ? grouped(readings()) : grouped(windowOverTask());
+            case 1 -> readable.isEmpty() ? grouped(readings()) : grouped(windowOverTask());
             case 2 -> {
                 Query rows = input(depth);
                 yield rows.keys.isEmpty() ? filtered(rows) : grouped(rows);
@@ -77,11 +140,11 @@ final class RandomGraph {
 
     /** A task or a subquery. */
     private Query input(int depth) {
-        if (tasks.isEmpty() || random.nextBoolean()) {
+        if (readable.isEmpty() || random.nextBoolean()) {
             Query inner = query(depth - 1);
             return inner.as("(" + inner.sql + ") AS x");
         }
-        String task = pick(tasks.keySet());
+        String task = pick(readable);
         return tasks.get(task).as(task + " AS x");
     }
 
@@ -101,7 +164,7 @@ final class RandomGraph {
     }
 
     private Query windowOverTask() {
-        String name = pick(tasks.keySet());
+        String name = pick(readable);
         long slide = 1L + random.nextInt(3);
         long size = slide + random.nextInt(6);
         return new Query(

@@ -3,11 +3,14 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ResultQuery;
+import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +24,10 @@ class RandomGraphsTest {
 
     static LongStream seeds() {
         return Seeds.of("surety.graphs", "1-4");
+    }
+
+    static LongStream seedsOfRevisions() {
+        return Seeds.of("surety.graphs", "1-1");
     }
 
     /** Long enough for the floors to pass the tables' first rows. */
@@ -44,6 +51,53 @@ class RandomGraphsTest {
         }
         grid.run(20);
         check(grid.simulation.nowMs() / 1000 - 8);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seedsOfRevisions")
+    void revisedThroughFaultsAndSplits(long seed) {
+        start(seed, "clock: wall, partitions: 2", 4);
+        grid.goLive();
+        Random random = new Random(seed);
+        int splitAt = random.nextInt(7);
+        for (int round = 0; round < 8; round++) {
+            if (round == splitAt) {
+                grid.declare("clock: wall, partitions: " + (3 + random.nextInt(3)));
+            }
+            grid.run(random.nextInt(4));
+            revise();
+            addTasks(round % 3 == 2 ? 1 : 0);
+            grid.simulation.runFor(random.nextInt(4_000));
+            grid.upset(random.nextInt(grid.cluster.size()), random.nextInt(4), random.nextInt(8));
+        }
+        grid.run(40);
+        check(grid.simulation.nowMs() / 1000 - 8);
+        checkThatTheNewestServe();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seedsOfRevisions")
+    void revisedUnderManualClocksAndThroughARestore(long seed) {
+        start(-seed, "clock: manual, ahead: 1m", 4);
+        revise();
+        long nowMs = 1_700_000_000_000L;
+        moveClocks(nowMs);
+        for (int round = 0; round < 5; round++) {
+            for (int second = 0; second < 12; second++) {
+                grid.sendAt(nowMs + second * 1_000L);
+            }
+            grid.run(3);
+            for (int left = round < 3 ? 3 : 0; left > 0; left--) {
+                revise();
+            }
+            if (round == 2) {
+                grid.restore(0);
+            }
+            nowMs += 13_000;
+            moveClocks(nowMs);
+        }
+        check(nowMs / 1000 - Grid.LATENESS_SECONDS);
+        checkThatTheNewestServe();
     }
 
     @ParameterizedTest
@@ -109,6 +163,28 @@ class RandomGraphsTest {
         IntStream.range(0, count).forEach(_ -> grid.apply(graph.addTask()));
     }
 
+    private void revise() {
+        graph.revise(manifest -> {
+            try {
+                grid.apply(manifest);
+                return true;
+            } catch (SuretyException refusal) {
+                assertThat(refusal.detail())
+                        .containsAnyOf(
+                                "cannot change its",
+                                "cannot change which",
+                                "cannot read both",
+                                "cannot follow the clock");
+                return false;
+            }
+        });
+    }
+
+    private void checkThatTheNewestServe() {
+        graph.madeBy.forEach((task, byEnd) ->
+                assertThat(byEnd.lastEntry().getValue()).as(task).isEqualTo(graph.newestRevisionOf(task)));
+    }
+
     private void moveClocks(long nowMs) {
         List<String> names = new ArrayList<>(List.of("readings", "meters", "homes", "feeders"));
         Collections.shuffle(names, grid.simulation.random());
@@ -124,10 +200,22 @@ class RandomGraphsTest {
             RandomGraph.Query query = task.getValue();
             List<JsonNode> results = grid.results(task.getKey(), ResultQuery.FIRST, through);
             assertThat(results).as(query.sql()).hasSizeGreaterThan(3);
+            NavigableMap<Long, Integer> madeBy = new TreeMap<>();
+            results.forEach(result -> madeBy.put(
+                    result.get("window_end").asLong(), result.get("revision").asInt()));
+            graph.madeBy.put(task.getKey(), madeBy);
+            assertThat(List.copyOf(madeBy.values())).isSorted().hasSameSizeAs(results);
+            assertThat(madeBy.lastKey() - madeBy.firstKey())
+                    .isEqualTo((results.size() - 1) * query.model().slideSeconds());
             for (JsonNode result : results) {
                 long windowEnd = result.get("window_end").asLong();
                 assertThat(Grid.rowsOf(result))
-                        .as("seed %d: %s at %d: %s", grid.simulation.seed(), task.getKey(), windowEnd, query.sql())
+                        .as(
+                                "seed %d: %s at %d: %s",
+                                grid.simulation.seed(),
+                                task.getKey(),
+                                windowEnd,
+                                graph.revisionAt(task.getKey(), windowEnd).sql())
                         .containsExactlyInAnyOrderElementsOf(query.at(windowEnd));
                 assertThat(result.at("/quality/level").asString()).isEqualTo("exact");
                 rows += result.get("rows").size();

@@ -34,9 +34,18 @@ public record Applied(
      * @param action created, updated or unchanged
      * @param fromSlide the first window_end that the change affects, if known yet. If unchanged, that of the last change
      *     of terms or contract, since its reply may have been lost. If a task is deleted, its oldest result.
+     * @param notBefore for a revision whose first window_end is not known yet, the earliest that it can be
      */
     public record Change(
-            String name, String action, @Nullable Long fromSlide) {
+            String name,
+            String action,
+            @Nullable Long fromSlide,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long notBefore) {
+        public Change(String name, String action, @Nullable Long fromSlide) {
+            this(name, action, fromSlide, null);
+        }
 
         /** The same change, which may have been put off to a later slide. */
         public Change adoptedAt(long slide) {

@@ -1,5 +1,6 @@
 package io.surety.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.HashRange;
@@ -148,6 +149,8 @@ public record ClusterStatus(
      * @param cause why it is failing; null in the other states
      * @param id tells it from earlier tasks of its name
      * @param inputs what it is made from, as a tree in reading order
+     * @param revision the one that made its newest result
+     * @param nextRevision null unless a later one has yet to give its first
      */
     public record TaskStatus(
             String name,
@@ -160,7 +163,11 @@ public record ClusterStatus(
             @Nullable Achieved recent,
             SortedMap<String, Long> results,
             long id,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Input> inputs) {
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Input> inputs,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) int revision,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            NextRevision nextRevision) {
         /** As its root sees it, which is without its part of the record. */
         public TaskStatus(
                 String name,
@@ -171,25 +178,108 @@ public record ClusterStatus(
                 long lagSeconds,
                 @Nullable String waitingFor,
                 @Nullable Achieved recent) {
-            this(name, state, cause, first, newest, lagSeconds, waitingFor, recent, new TreeMap<>(), 0, List.of());
+            this(
+                    name,
+                    state,
+                    cause,
+                    first,
+                    newest,
+                    lagSeconds,
+                    waitingFor,
+                    recent,
+                    new TreeMap<>(),
+                    0,
+                    List.of(),
+                    1,
+                    null);
         }
 
         /** With how many results it has had of each {@link Outcome}. */
         public TaskStatus withResults(long taskId, SortedMap<String, Long> totals) {
             return new TaskStatus(
-                    name, state, cause, first, newest, lagSeconds, waitingFor, recent, totals, taskId, inputs);
+                    name,
+                    state,
+                    cause,
+                    first,
+                    newest,
+                    lagSeconds,
+                    waitingFor,
+                    recent,
+                    totals,
+                    taskId,
+                    inputs,
+                    revision,
+                    nextRevision);
         }
 
         /** As it is while it can get no further without something. A state that says worse is kept. */
         public TaskStatus heldUpBy(String what) {
             String worst = state.equals("running") ? "waiting" : state;
-            return new TaskStatus(name, worst, cause, first, newest, lagSeconds, what, recent, results, id, inputs);
+            return new TaskStatus(
+                    name,
+                    worst,
+                    cause,
+                    first,
+                    newest,
+                    lagSeconds,
+                    what,
+                    recent,
+                    results,
+                    id,
+                    inputs,
+                    revision,
+                    nextRevision);
         }
 
         public TaskStatus withInputs(List<Input> tree) {
-            return new TaskStatus(name, state, cause, first, newest, lagSeconds, waitingFor, recent, results, id, tree);
+            return new TaskStatus(
+                    name,
+                    state,
+                    cause,
+                    first,
+                    newest,
+                    lagSeconds,
+                    waitingFor,
+                    recent,
+                    results,
+                    id,
+                    tree,
+                    revision,
+                    nextRevision);
+        }
+
+        public TaskStatus withRevisions(int serving, @Nullable NextRevision next) {
+            return new TaskStatus(
+                    name,
+                    state,
+                    cause,
+                    first,
+                    newest,
+                    lagSeconds,
+                    waitingFor,
+                    recent,
+                    results,
+                    id,
+                    inputs,
+                    serving,
+                    next);
         }
     }
+
+    /**
+     * A revision that is warming_up, or failing to.
+     *
+     * @param from its first window_end; null until that is fixed
+     * @param notBefore until then, the first window that it can answer in full; null while its clock has not started
+     */
+    public record NextRevision(
+            int revision,
+            String state,
+            @Nullable String cause,
+            @Nullable Long from,
+            @Nullable Long notBefore,
+            long lagSeconds,
+            @Nullable String waitingFor) {}
 
     /**
      * A stream, table, vertex or task that a task is made from.

@@ -110,6 +110,9 @@ public final class ManifestCompiler {
             ObjectNode out = tasks.putObject(task.name()).put("sql", task.sql());
             ContractFields.write(task.contract(), out.putObject("contract"));
             out.put("retain", Durations.format(task.retainMs()));
+            if (task.revision() > 1) {
+                out.put("revision", task.revision());
+            }
         }
         manifest.webhooks()
                 .forEach(webhook -> WebhookFields.write(
@@ -187,25 +190,32 @@ public final class ManifestCompiler {
     }
 
     private TaskDefinition task(Entry entry) {
-        String name = entry.withFields("sql", "contract", "retain", "from").checkedName();
+        String name = entry.withFields("sql", "contract", "retain", "from", "revision")
+                .checkedName();
         String sql = entry.get("sql").text();
         if (sql.length() > MAX_SQL_CHARS) {
             throw entry.get("sql").error("a query may have " + MAX_SQL_CHARS + " characters");
         }
         Contract contract = ContractFields.read(entry.get("contract"));
         long retainMs = ContractFields.retainMs(entry.get("retain"));
-        Long from = ContractFields.from(entry.get("from"));
+        int revision = ContractFields.revision(entry.get("revision"));
+        boolean runs =
+                current.tasks().stream().anyMatch(running -> running.name().equals(name));
+        Long asked = ContractFields.from(entry.get("from"));
+        Long from = runs ? null : asked;
         // A running task keeps its plan, even if this version of the planner would make another.
         for (TaskDefinition running : current.tasks()) {
             if (running.name().equals(name)
                     && running.sql().strip().equals(sql.strip())
+                    && running.revision() >= revision
                     && keepsItsSchema(running.stream())) {
-                return running.withTerms(contract, retainMs);
+                return running.withTerms(contract, retainMs).withRevision(revision);
             }
         }
         try {
             // The steps that other tasks have began later than this one may, and must not wait for its past.
-            PlannedQuery query = requireRoom(from == null ? planWithHistory(sql, name) : plan(sql, "_of_" + name));
+            String own = "_of_" + name + (revision == 1 ? "" : "_" + revision);
+            PlannedQuery query = requireRoom(from == null ? planWithHistory(sql, own) : plan(sql, own));
             if (from != null && !query.plan().schedule().isEnd(from)) {
                 Schedule ends = query.plan().schedule();
                 throw entry.get("from")
@@ -213,7 +223,7 @@ public final class ManifestCompiler {
                                 + ends.endAfter(from));
             }
             return new TaskDefinition(
-                    name, sql, contract, retainMs, query.stream(), query.plan(), query.upstream(), from);
+                    name, sql, contract, retainMs, query.stream(), query.plan(), query.upstream(), from, revision);
         } catch (Refusal refusal) {
             throw new SuretyException(
                     ErrorCode.UNSUPPORTED_QUERY, entry.get("sql").path() + ", " + refusal.getMessage());
@@ -224,13 +234,13 @@ public final class ManifestCompiler {
         return new ManifestCompiler(current, Entry.parse("{}")).plan(sql, "");
     }
 
-    private PlannedQuery planWithHistory(String sql, String name) {
+    private PlannedQuery planWithHistory(String sql, String ownSuffix) {
         PlannedQuery sharing = plan(sql, "");
         SharedHistory history = new SharedHistory(current, sharing, this::stream);
         if (!history.exists()) {
             return sharing;
         }
-        PlannedQuery apart = plan(sql, "_of_" + name);
+        PlannedQuery apart = plan(sql, ownSuffix);
         return history.isLostUnless(apart) ? apart : sharing;
     }
 

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,7 +56,11 @@ final class ApplyCommand implements Callable<Integer> {
         }
         for (JsonNode task : reply.path("tasks")) {
             if (dryRun) {
-                explain(task, List.of("graph", "plan", "shares", "state", "fallbacks"));
+                explain(
+                        task,
+                        Stream.of("revision", "graph", "plan", "shares", "state", "fallbacks")
+                                .filter(task::has)
+                                .toList());
             }
         }
         return 0;
@@ -69,6 +75,11 @@ final class ApplyCommand implements Callable<Integer> {
     }
 
     private static void add(Table table, String kind, List<Applied.Change> changes) {
-        changes.forEach(change -> table.add(kind, change.name(), change.action(), change.fromSlide()));
+        changes.forEach(change ->
+                table.add(kind, change.name(), change.action(), from(change.fromSlide(), change.notBefore())));
+    }
+
+    static @Nullable Object from(@Nullable Long fixed, @Nullable Long notBefore) {
+        return notBefore == null ? fixed : notBefore + " or later";
     }
 }

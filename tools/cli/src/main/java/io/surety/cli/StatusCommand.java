@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +49,16 @@ final class StatusCommand implements Callable<Integer> {
             return "waits for " + task.waitingFor();
         }
         return recent.isEmpty() ? null : recent;
+    }
+
+    private static void addNextRevision(Table table, ClusterStatus.TaskStatus task) {
+        ClusterStatus.NextRevision next = Objects.requireNonNull(task.nextRevision());
+        table.add(
+                task.name(),
+                next.revision(),
+                next.state(),
+                ApplyCommand.from(next.from(), next.notBefore()),
+                next.cause() == null ? "waits for " + next.waitingFor() : next.cause());
     }
 
     private static void print(ClusterStatus status) {
@@ -95,6 +106,12 @@ final class StatusCommand implements Callable<Integer> {
                                 task.lagSeconds(),
                                 RecordCommand.listed(task.results()),
                                 cause(task)));
+        new Table("task", "next revision", "state", "from window_end", "cause")
+                .print(
+                        status.tasks().stream()
+                                .filter(task -> task.nextRevision() != null)
+                                .toList(),
+                        StatusCommand::addNextRevision);
         new Table("webhook", "state", "node", "sent through", "lag (s)", "last missed", "cause")
                 .print(
                         status.webhooks(),

@@ -37,6 +37,11 @@ public final class QueryModel {
                         .filter(row -> timeOf(row) >= (end - windowSeconds) * 1000 && timeOf(row) < end * 1000));
     }
 
+    /** A task whose result at each window_end is that of one of its revisions. */
+    public static QueryModel revised(long slideSeconds, LongFunction<QueryModel> revisionAt) {
+        return new QueryModel(slideSeconds, end -> revisionAt.apply(end).at(end).stream());
+    }
+
     public long slideSeconds() {
         return slideSeconds;
     }

@@ -18,11 +18,20 @@ final class Arrivals {
     private final List<TaskDefinition> withFrom;
     private final boolean othersRun;
     private final @Nullable Long last;
+    private final Map<String, Long> earlier;
     /** By name, with the inner tasks. */
     private final Map<String, Long> froms = new HashMap<>();
 
-    /** @param last null unless the manifest is that of a one-off query */
     Arrivals(Draft draft, Manifest manifest, @Nullable Long last) {
+        this(draft, manifest, last, Map.of());
+    }
+
+    /**
+     * @param last null unless the manifest is that of a one-off query
+     * @param earlier for tasks that are added again, the last slide that was an earlier revision's
+     */
+    Arrivals(Draft draft, Manifest manifest, @Nullable Long last, Map<String, Long> earlier) {
+        this.earlier = earlier;
         ClusterMap before = draft.map();
         this.last = last;
         this.draft = draft;
@@ -34,9 +43,18 @@ final class Arrivals {
                 .filter(task -> task.from() != null && before.task(task.name()).isEmpty())
                 .toList();
         withFrom.forEach(this::noteFrom);
+        manifest.tasks().stream()
+                .filter(task -> RevisionEdits.revises(before, task))
+                .forEach(task -> noteRevision(before, task));
     }
 
     TaskEntry entryFor(TaskDefinition task, StreamEntry stream) {
+        TaskEntry entry = bounded(task, stream);
+        Long after = earlier.get(task.name());
+        return after == null ? entry : entry.withTenure(entry.place().following(after));
+    }
+
+    private TaskEntry bounded(TaskDefinition task, StreamEntry stream) {
         Long from = froms.get(task.name());
         if (last != null) {
             return TaskEntry.of(draft.newId(), task, stream.id(), new Bounds(from, last, last), Standing.BACKFILL);
@@ -62,6 +80,19 @@ final class Arrivals {
                                 + ", since that window is not all retained; the oldest possible is " + first + " ("
                                 + Instant.ofEpochSecond(first) + ")");
             }
+        }
+    }
+
+    /** Under a manual clock a new task would begin with the oldest readings, and nobody sees a revision's results for those. */
+    private void noteRevision(ClusterMap before, TaskDefinition revised) {
+        Revisions task = Revisions.named(before, revised.name()).orElseThrow();
+        TaskEntry present = task.shown().getLast();
+        StreamEntry stream = before.stream(present.streamId()).orElseThrow();
+        Long first = task.first();
+        if (first == null) {
+            noteFrom(revised.withFrom(present.bounds().from()));
+        } else if (!stream.definition().wallClock()) {
+            noteFrom(revised.withFrom(Math.max(first, present.resultAfter(draft.dueThrough(stream)))));
         }
     }
 

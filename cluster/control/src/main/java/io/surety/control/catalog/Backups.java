@@ -162,7 +162,7 @@ public record Backups(
         Stream<Gap> suspect = new Graph(map)
                 .upstreamOf(Source.stream(derived.name())).stream()
                         .filter(source -> source.kind() == Source.Kind.TASK)
-                        .flatMap(source -> map.task(source.name()).stream())
+                        .flatMap(source -> new Graph(map).revisionsOf(source.name()))
                         .flatMap(task -> Stream.ofNullable(task.suspectThrough())
                                 .map(through -> new Gap(derived.id(), task.start(), through, new TreeMap<>())));
         Stream<Gap> lost = new Graph(map)

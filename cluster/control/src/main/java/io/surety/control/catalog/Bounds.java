@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from the task has no result before this slide, and reaches back for it as far as its input does
  * @param pastThrough the results up to this slide were over when the task began, so they are exact however long that takes
- * @param last the task's last window_end
+ * @param last the last slide that it decides: a query's last window_end, or the slide before the next revision's first
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Bounds(

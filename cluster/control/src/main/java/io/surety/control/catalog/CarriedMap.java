@@ -65,6 +65,10 @@ public final class CarriedMap {
             }
             stranded.addAll(leaveSpentSlides(draft, stream, newest));
         }
+        // The later map has taken its counts away, and the log lacks its last results.
+        draft.map().tasks().stream()
+                .filter(task -> task.retired() && !RevisionEdits.isDone(draft, task))
+                .forEach(stranded::add);
         Graph graph = new Graph(draft.map());
         fed.stream()
                 .filter(vertex -> !canGoOn(draft, vertex))
@@ -147,7 +151,7 @@ public final class CarriedMap {
                 .orElse(Long.MIN_VALUE);
         List<TaskEntry> tasks = draft.map().tasksOf(stream.id());
         boolean needed = draft.markOf(FeedId.blocks(stream.id(), 0)).floor() < floor
-                && tasks.stream().anyMatch(task -> madeThrough(draft, stream, task) < floor);
+                && tasks.stream().anyMatch(task -> !task.retired() && madeThrough(draft, stream, task) < floor);
         for (TaskEntry task : tasks) {
             if (task.plan().keyed() != null) {
                 draft.advanceMark(FeedId.results(task.id()), spent, Long.MIN_VALUE);

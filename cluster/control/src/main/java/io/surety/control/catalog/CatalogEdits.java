@@ -12,9 +12,9 @@ import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,14 +58,15 @@ public final class CatalogEdits {
                 .map(stream -> applyStream(draft, stream))
                 .toList();
 
-        Upstream inner = Upstream.of(manifest.tasks().stream()
-                .filter(task -> before.task(task.name()).isEmpty())
-                .toList());
+        List<TaskDefinition> arriving = manifest.tasks().stream()
+                .filter(task -> before.task(task.name()).isEmpty() || RevisionEdits.revises(before, task))
+                .toList();
+        Upstream inner = Upstream.of(arriving);
         InnerEdits.applyStreams(draft, inner);
         // Running tasks first, since a new one's start depends on what its inputs' contracts have been.
         Map<String, Applied.Change> changes = new HashMap<>();
         manifest.tasks().stream()
-                .sorted(Comparator.comparing(task -> before.task(task.name()).isEmpty()))
+                .sorted(Comparator.comparing(arriving::contains))
                 .forEachOrdered(task -> changes.put(task.name(), applyTask(draft, manifest, task, arrivals)));
         List<Applied.Change> tasks = manifest.tasks().stream()
                 .map(task -> Objects.requireNonNull(changes.get(task.name())))
@@ -74,7 +75,9 @@ public final class CatalogEdits {
                 .filter(task -> before.task(task.name()).isEmpty())
                 .forEach(task -> applyTask(draft, manifest, task, arrivals));
         InnerEdits.addVertices(draft, inner.vertices());
+        RevisionEdits.requireReadable(draft);
         VertexStarts.startReady(draft);
+        arriving.forEach(task -> RevisionEdits.settle(draft, task.name()));
         arrivals.requireFromsMet();
         InnerEdits.settle(draft);
         // Only now, since a task's inputs may have changed after it.
@@ -86,20 +89,24 @@ public final class CatalogEdits {
         Capacity.requireRoomInMap(before, after);
         return new Applied(
                 streams,
-                tasks.stream().map(change -> withFirstResult(after, change)).toList(),
+                tasks.stream().map(change -> withFirstResult(draft, change)).toList(),
                 manifest.webhooks().stream()
                         .map(webhook -> WebhookEdits.apply(draft, webhook))
                         .toList());
     }
 
-    private static Applied.Change withFirstResult(ClusterMap map, Applied.Change change) {
-        TaskEntry task = map.task(change.name()).orElseThrow();
-        return change.action().equals(UNCHANGED)
-                ? change
-                : new Applied.Change(
-                        change.name(),
-                        change.action(),
-                        change.action().equals("created") ? task.first() : changedFrom(task));
+    private static Applied.Change withFirstResult(Draft draft, Applied.Change change) {
+        TaskEntry task = draft.map().task(change.name()).orElseThrow();
+        if (change.action().equals(UNCHANGED)) {
+            return change;
+        }
+        if (task.warmsUp() && task.first() != null) {
+            long due = draft.dueThrough(draft.map().stream(task.streamId()).orElseThrow());
+            return new Applied.Change(
+                    change.name(), change.action(), null, task.resultAfter(Math.max(task.start(), due)));
+        }
+        return new Applied.Change(
+                change.name(), change.action(), change.action().equals("created") ? task.first() : changedFrom(task));
     }
 
     /** Notes that every partition has committed a stream's first changes, and no slide past {@code inUse} needs the earlier terms. */
@@ -107,30 +114,43 @@ public final class CatalogEdits {
         draft.map().stream(streamId).ifPresent(stream -> draft.put(stream.withAdoptions(changes, inUse)));
     }
 
-    /** With the tasks that read it, unless it has gone with another already. */
+    /** With all its revisions and the tasks that read it, unless it has gone with another already. */
     static void deleteTask(Draft draft, TaskEntry task, String cause) {
-        List<TaskEntry> gone = new ArrayList<>(new Graph(draft.map()).readersOf(Source.task(task.name())));
-        draft.map().task(task.id()).ifPresent(gone::add);
-        for (TaskEntry each : gone) {
-            removeTask(draft, each);
-            draft.record("deleted task " + each.name(), cause);
+        Set<Long> gone = Stream.concat(
+                        new Graph(draft.map()).readersOf(Source.task(task.name())).stream(), Stream.of(task))
+                .map(TaskEntry::taskId)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        for (long id : gone) {
+            Revisions.of(draft.map(), id).ifPresent(each -> {
+                each.all().forEach(revision -> removeTask(draft, revision));
+                draft.record("deleted task " + each.newest().name(), cause);
+            });
         }
         InnerEdits.settle(draft);
     }
 
+    /** One revision of a task. The webhooks go with the last. */
     static void removeTask(Draft draft, TaskEntry task) {
-        StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
-        WebhookEdits.of(draft, task).forEach(webhook -> WebhookEdits.delete(draft, webhook, "its task was deleted"));
-        Set<Long> read = draft.map().tasksOf(stream.id()).stream()
-                .filter(other -> other.id() != task.id() && other.first() != null)
-                .flatMap(other -> stream.countsIdsOf(other).stream())
+        if (Revisions.of(draft.map(), task).all().size() == 1) {
+            WebhookEdits.of(draft, task)
+                    .forEach(webhook -> WebhookEdits.delete(draft, webhook, "its task was deleted"));
+        }
+        draft.removeTask(task.id());
+        dropUnreadCounts(draft, task.streamId());
+    }
+
+    static void dropUnreadCounts(Draft draft, long streamId) {
+        StreamEntry stream = draft.map().stream(streamId).orElseThrow();
+        Set<Long> read = draft.map().tasksOf(streamId).stream()
+                .filter(task -> task.first() != null)
+                .flatMap(task -> stream.countsIdsOf(task).stream())
                 .collect(Collectors.toSet());
         draft.put(stream.withLayout(
                 stream.partitions(),
                 stream.counts().stream()
                         .filter(counts -> read.contains(counts.id()))
                         .toList()));
-        draft.removeTask(task.id());
+        draft.dropUnusedMarks();
     }
 
     static void deleteStream(Draft draft, StreamEntry stream) {
@@ -159,11 +179,12 @@ public final class CatalogEdits {
 
     /** The first result under a task's last change. Null if it has not changed since it started. */
     private static @Nullable Long changedFrom(TaskEntry task) {
-        return task.first() == null || task.earlierContracts().isEmpty()
+        long after = task.earlierContracts().isEmpty()
+                ? task.shownAfter()
+                : Math.max(task.shownAfter(), task.earlierContracts().getLast().through());
+        return task.first() == null || task.warmsUp() || after == Long.MIN_VALUE
                 ? null
-                : Math.max(
-                        task.first(),
-                        task.resultAfter(task.earlierContracts().getLast().through()));
+                : Long.valueOf(Math.max(task.first(), task.resultAfter(after)));
     }
 
     static Applied.Change applyStream(Draft draft, StreamDefinition wanted) {
@@ -259,13 +280,21 @@ public final class CatalogEdits {
     /** The plan that a manifest was compiled with may have been upgraded since. */
     private static TaskDefinition withRunningPlan(TaskDefinition wanted, TaskEntry task) {
         TaskDefinition running = task.definition();
-        return running.sql().equals(wanted.sql())
+        return running.sql().equals(wanted.sql()) && running.revision() == wanted.revision()
                 ? running.withTerms(wanted.contract(), wanted.retainMs())
                 : wanted.withFrom(null);
     }
 
     private static Applied.Change applyTask(Draft draft, Manifest manifest, TaskDefinition wanted, Arrivals arrivals) {
         TaskEntry task = draft.map().task(wanted.name()).orElse(null);
+        if (RevisionEdits.revises(draft.map(), wanted)) {
+            StreamEntry read = streamNamed(draft, wanted.stream());
+            TaskEntry revised = RevisionEdits.add(draft, arrivals.entryFor(wanted, read));
+            if (read.start() != null) {
+                var _ = Starts.startTask(draft, manifest, revised);
+            }
+            return new Applied.Change(wanted.name(), "updated", null);
+        }
         StreamEntry stream = streamNamed(draft, (task == null ? wanted : task.definition()).stream());
         if (task == null) {
             task = arrivals.entryFor(wanted, stream);
@@ -281,9 +310,14 @@ public final class CatalogEdits {
         if (task.definition().equals(wanted)) {
             return unchanged(draft.map(), wanted);
         }
+        if (wanted.revision() < task.revision()) {
+            throw conflict("task " + wanted.name() + " is at revision " + task.revision()
+                    + ", and this manifest has revision " + wanted.revision()
+                    + "; to go back to its SQL, apply that with `revision: " + (task.revision() + 1L) + "`");
+        }
         if (!wanted.stream().equals(stream.name()) || !task.plan().equals(wanted.plan())) {
-            throw conflict("the query of task " + wanted.name()
-                    + " cannot change; add a task under a new name, then delete this one");
+            throw conflict("the query of task " + wanted.name() + " cannot change within revision " + task.revision()
+                    + "; apply it with `revision: " + (task.revision() + 1L) + "`");
         }
         List<TaskEntry.EarlierContract> earlier = task.earlierContracts();
         if (task.first() != null) {

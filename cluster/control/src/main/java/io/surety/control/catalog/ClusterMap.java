@@ -91,8 +91,11 @@ public record ClusterMap(
         return Optional.empty();
     }
 
+    /** The newest of its {@link Revisions}. */
     public Optional<TaskEntry> task(String name) {
-        return tasks.stream().filter(task -> task.name().equals(name)).findFirst();
+        return tasks.reversed().stream()
+                .filter(task -> task.name().equals(name))
+                .findFirst();
     }
 
     public Optional<TaskEntry> task(long id) {
@@ -121,7 +124,10 @@ public record ClusterMap(
                 FeedId.blocks(stream(source.name()).orElseThrow().id(), 0);
             case VERTEX -> FeedId.vertex(vertex(source.name()).orElseThrow().id(), 0);
             case TASK, GLOBALS, ROWS ->
-                FeedId.results(task(source.name()).orElseThrow().id());
+                FeedId.results(Revisions.named(this, source.name())
+                        .orElseThrow()
+                        .oldestReadable()
+                        .id());
         };
     }
 
@@ -182,7 +188,8 @@ public record ClusterMap(
                         .filter(stream -> !stream.derived())
                         .map(StreamEntry::definition)
                         .toList(),
-                tasks.stream()
+                Revisions.allIn(this).stream()
+                        .map(Revisions::newest)
                         .filter(task -> !Upstream.isInner(task.name()) && !task.oneOff())
                         .map(TaskEntry::definition)
                         .toList());

@@ -460,7 +460,7 @@ public final class Draft {
         history = history.changedAt(version());
     }
 
-    private void dropUnusedMarks() {
+    void dropUnusedMarks() {
         marks.keySet().retainAll(map().feeds().stream().map(FeedId::family).collect(Collectors.toSet()));
     }
 

@@ -5,6 +5,7 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Manifest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,15 +35,24 @@ public final class FreshStart {
     private FreshStart() {}
 
     /** Adds some tasks anew, with their readers and webhooks, so that they begin at the first window that is still whole. */
-    static void restart(Draft draft, List<TaskEntry> tasks, String cause) {
+    static void restart(Draft draft, List<TaskEntry> lacking, String cause) {
+        List<TaskEntry> tasks = new ArrayList<>();
+        for (TaskEntry task : lacking) {
+            if (!task.retired()
+                    || (draft.map().task(task.id()).isPresent() && !RevisionEdits.giveUp(draft, task, cause))) {
+                tasks.add(task);
+            }
+        }
         ControlState before = draft.state();
+        Map<String, Long> earlier = earlierRevisionsThrough(draft);
         Manifest declared = before.manifest();
         long backfill =
                 tasks.stream().mapToLong(task -> retainedSlides(draft, task)).reduce(0, Math::max);
         tasks.forEach(task -> CatalogEdits.deleteTask(draft, task, cause));
         draft.setBackfillSlides(backfill);
-        CatalogEdits.apply(draft, new Manifest(List.of(), declared.tasks(), declared.webhooks()));
+        addAgain(draft, declared, earlier);
         draft.setBackfillSlides(0);
+
         TaskStop.carryLasting(before.map(), draft);
         // Their receivers have had the earlier results.
         for (WebhookEntry old : before.webhooks()) {
@@ -51,6 +61,29 @@ public final class FreshStart {
                     .filter(fresh -> fresh.duty().cursor().owedFrom() < owed)
                     .ifPresent(fresh -> draft.put(fresh.at(Webhooks.Cursor.before(owed), fresh.node())));
         }
+    }
+
+    /** Only a task's newest revision is added again. One that was warming up takes over past all that may have been decided. */
+    private static Map<String, Long> earlierRevisionsThrough(Draft draft) {
+        Map<String, Long> through = new HashMap<>();
+        for (TaskEntry task : draft.map().tasks()) {
+            StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
+            if (task.tenure() != null && task.first() != null) {
+                through.put(
+                        task.name(),
+                        !task.warmsUp()
+                                ? task.shownAfter()
+                                : stream.definition().wallClock()
+                                        ? StreamSchema.slideOf(draft.clusterTimeMs())
+                                        : draft.dueThrough(stream));
+            }
+        }
+        return through;
+    }
+
+    private static void addAgain(Draft draft, Manifest declared, Map<String, Long> earlier) {
+        Manifest tasks = new Manifest(List.of(), declared.tasks(), declared.webhooks());
+        CatalogEdits.apply(draft, tasks, new Arrivals(draft, tasks, null, earlier));
     }
 
     /** How far back a live task's results reach, with those that it owes. */
@@ -71,6 +104,7 @@ public final class FreshStart {
         Draft draft = new Draft(saved, atMs);
         List<Backups.Gap> gaps = new ArrayList<>(saved.map().backups().gaps());
         draft.put(Backups.NONE);
+        Map<String, Long> earlier = earlierRevisionsThrough(draft);
         saved.map().tasks().forEach(task -> CatalogEdits.deleteTask(draft, task, "it is to begin afresh"));
         for (StreamEntry stream : draft.map().startedStreams()) {
             Found left = Objects.requireNonNull(found.get(stream.id()));
@@ -93,7 +127,7 @@ public final class FreshStart {
         }
         draft.put(new Backups(List.copyOf(gaps), saved.map().backups().doubts()));
         Manifest declared = saved.manifest();
-        CatalogEdits.apply(draft, new Manifest(List.of(), declared.tasks(), declared.webhooks()));
+        addAgain(draft, declared, earlier);
         TaskStop.carryLasting(saved.map(), draft);
         return draft.state();
     }

@@ -35,8 +35,7 @@ public record Graph(ClusterMap map) {
                 map.vertex(node.name()).map(VertexEntry::vertex).stream()
                         .flatMap(vertex ->
                                 vertex.inputs().stream().map(edge -> edge.from().node()));
-            case TASK, GLOBALS, ROWS ->
-                map.task(node.name()).map(task -> Source.stream(task.definition().stream())).stream();
+            case TASK, GLOBALS, ROWS -> revisionsOf(node.name()).map(task -> Source.stream(task.definition().stream()));
         };
     }
 
@@ -52,11 +51,9 @@ public record Graph(ClusterMap map) {
                 .toList();
     }
 
-    /** The tasks whose results it reads, with no other task between. */
+    /** The tasks whose results it reads, with no other task between, each in all its revisions. */
     public List<TaskEntry> tasksRead(TaskEntry task) {
-        return upToTasks(task, Source.Kind.TASK)
-                .flatMap(name -> map.task(name).stream())
-                .toList();
+        return upToTasks(task, Source.Kind.TASK).flatMap(this::revisionsOf).toList();
     }
 
     /** The streams and tables whose rows it reads, with no task between. */
@@ -73,7 +70,8 @@ public record Graph(ClusterMap map) {
                         || (map.stream(task.streamId())
                                         .filter(StreamEntry::derived)
                                         .isPresent()
-                                && upstreamOf(Source.task(task.name())).contains(node)))
+                                && upstreamOf(Source.stream(task.definition().stream()))
+                                        .contains(node)))
                 .toList();
     }
 
@@ -82,6 +80,7 @@ public record Graph(ClusterMap map) {
         return map.tasks().stream()
                 .map(TaskEntry::name)
                 .filter(name -> !Upstream.isInner(name))
+                .distinct()
                 .filter(name -> reach(
                                 Source.task(name),
                                 node -> node.name().equals(name) || Upstream.isInner(node.name())
@@ -97,6 +96,10 @@ public record Graph(ClusterMap map) {
         return named(upstreamOf(Source.stream(stream.name())), Source.Kind.STREAM)
                 .flatMap(name -> map.stream(name).stream())
                 .toList();
+    }
+
+    Stream<TaskEntry> revisionsOf(String name) {
+        return map.tasks().stream().filter(task -> task.name().equals(name));
     }
 
     private Stream<String> upToTasks(TaskEntry task, Source.Kind kind) {

@@ -67,9 +67,12 @@ final class InexactHistory {
 
     private long lastResultOf(TaskEntry task) {
         long own = approximateThrough(task.earlierContracts());
+        if (task.bounds().last() != null && task.definition().contract().allowsApproximation()) {
+            own = task.bounds().end();
+        }
         boolean live = own != NEVER
                 && graph.map().stream(task.streamId()).orElseThrow().hasCeilingAt(own);
-        long through = Math.max(live ? own : NEVER, readThrough(task));
+        long through = Math.min(task.bounds().end(), Math.max(live ? own : NEVER, readThrough(task)));
         return task.first() == null || through < task.first() ? NEVER : task.resultThrough(through);
     }
 

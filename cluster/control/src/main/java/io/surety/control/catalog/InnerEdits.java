@@ -105,8 +105,11 @@ final class InnerEdits {
 
     private static String usersOf(Graph graph, Source node) {
         return graph.readersOf(node).stream()
-                .map(TaskEntry::name)
-                .filter(name -> !Upstream.isInner(name) && !Upstream.namesAQuery(name))
+                .filter(task -> !Upstream.isInner(task.name()) && !task.oneOff())
+                .map(task -> task.bounds().last() == null
+                        ? task.name()
+                        : task.name() + " (revision " + task.revision() + ", until its results expire)")
+                .distinct()
                 .collect(Collectors.joining(", "));
     }
 }

@@ -209,7 +209,8 @@ public final class Mending {
         }
         if (feed.kind() == FeedId.Kind.ROWS) {
             TaskEntry task = map.task(feed.owner()).orElseThrow();
-            return keeps(state, blocks, KeyedOperators.readsAfter(task.plan(), after))
+            return !task.retired()
+                    && keeps(state, blocks, KeyedOperators.readsAfter(task.plan(), after))
                     && keeps(state, FeedId.globals(task.id()), after);
         }
         return hasInputs(state, map.vertex(feed.owner()).orElseThrow(), after);

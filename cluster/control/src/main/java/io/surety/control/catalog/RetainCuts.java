@@ -53,16 +53,16 @@ public final class RetainCuts {
     }
 
     private Optional<String> ofTask(TaskDefinition wanted) {
-        TaskEntry task = draft.map().task(wanted.name()).orElse(null);
-        if (task == null || task.first() == null) {
+        Revisions revisions = Revisions.named(draft.map(), wanted.name()).orElse(null);
+        if (revisions == null || revisions.first() == null) {
             return Optional.empty();
         }
-        long retainMs = task.definition().retainMs();
-        FeedId results = FeedId.results(task.id());
-        long decided = decidedThrough.applyAsLong(results);
+        TaskEntry task = revisions.shown().getLast();
+        long retainMs = revisions.newest().definition().retainMs();
+        long decided = revisions.through(decidedThrough);
         // A task that is behind would drop them as it catches up.
         long due = dueThen(draft.map().stream(task.streamId()).orElseThrow());
-        long oldest = task.resultAfter(draft.markOf(results).floor());
+        long oldest = task.resultAfter(revisions.expiredThrough(draft::markOf));
         long newest = task.resultThrough(
                 Math.min(decided, task.resultThrough(Math.max(decided, due)) - seconds(wanted.retainMs()) - 1));
         return wanted.retainMs() >= retainMs || oldest > newest

@@ -23,7 +23,7 @@ final class Rewinds {
                     && stream.partitions().getFirst().version() < draft.version()
                     && graph.upstreamOf(Source.stream(stream.name())).stream()
                             .filter(source -> source.kind() == Source.Kind.TASK)
-                            .flatMap(source -> graph.map().task(source.name()).stream())
+                            .flatMap(source -> graph.revisionsOf(source.name()))
                             .anyMatch(Rewinds::mayDiffer)) {
                 rewind(
                         draft,

@@ -28,7 +28,7 @@ public final class Standings {
         for (StreamEntry stream : map.startedStreams()) {
             Map<Long, Need> needs = new HashMap<>();
             for (TaskEntry task : map.tasksOf(stream.id())) {
-                Need need = new Need(task.standing(), task.bounds().end());
+                Need need = new Need(task.standing(), task.workEnd());
                 stream.countsIdsOf(task).forEach(id -> needs.merge(id, need, Need::with));
             }
             List<CountsEntry> counts = stream.counts().stream()

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 
@@ -52,7 +53,7 @@ final class Starts {
         if (keyed != null) {
             after = Math.max(after, wholeAfter(stream, blocksFloor, keyed.longestWindowSeconds()));
         }
-        after = Math.max(after, labelledAfter(draft, task));
+        after = Math.max(Math.max(after, task.warmsUp() ? after : task.shownAfter()), labelledAfter(draft, task));
         if (!task.definition().contract().inherits() && !Upstream.isInner(task.name())) {
             after = Math.max(after, new InexactHistory(draft.map()).readThrough(task));
         }
@@ -130,8 +131,9 @@ final class Starts {
     private static long labelledAfter(Draft draft, TaskEntry task) {
         long after = Long.MIN_VALUE;
         for (TaskEntry input : new Graph(draft.map()).tasksRead(task)) {
-            long expired = draft.markOf(FeedId.results(input.id())).floor();
-            if (expired >= input.resultAfter(input.start())) {
+            Revisions revisions = Revisions.of(draft.map(), input);
+            long expired = revisions.unreadableThrough(draft);
+            if (expired >= Objects.requireNonNull(revisions.first())) {
                 after = Math.max(after, expired + GlobalWindow.longestSeconds(task.plan()) - 1);
             }
         }
@@ -180,7 +182,7 @@ final class Starts {
         }
 
         CountsEntry counts = CountsEntry.of(draft.newId(), measure, start, Placer.placeRanges(draft, measure))
-                .neededAs(task.standing(), task.bounds().end());
+                .neededAs(task.standing(), task.workEnd());
         draft.put(stream.withLayout(
                 stream.partitions(),
                 Stream.concat(stream.counts().stream(), Stream.of(counts)).toList()));

@@ -243,6 +243,9 @@ public record StreamEntry(
 
     /** The ids of all the counts that a started task reads. */
     public List<Long> countsIdsOf(TaskEntry task) {
+        if (task.retired()) {
+            return List.of();
+        }
         return !task.counts().isEmpty()
                 ? task.counts()
                 : GlobalWindow.allOf(task.plan()).stream()

@@ -11,7 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task in the catalog.
+ * A task in the catalog, or one of its {@link Revisions}.
  *
  * @param first its first window_end; null until its stream's clock has started
  * @param earlierContracts those that still govern slides from before the definition last changed, oldest first
@@ -29,7 +29,8 @@ public record TaskEntry(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer readersPriority,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long suspectThrough,
         Bounds bounds,
-        Standing standing) {
+        Standing standing,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tenure tenure) {
     public TaskEntry {
         counts = Objects.requireNonNullElse(counts, List.of());
         bounds = Objects.requireNonNullElse(bounds, Bounds.NONE);
@@ -39,7 +40,17 @@ public record TaskEntry(
     /** One that has yet to start. */
     static TaskEntry of(long id, TaskDefinition definition, long streamId, Bounds bounds, Standing standing) {
         return new TaskEntry(
-                id, definition.withFrom(null), streamId, null, List.of(), List.of(), null, null, bounds, standing);
+                id,
+                definition.withFrom(null),
+                streamId,
+                null,
+                List.of(),
+                List.of(),
+                null,
+                null,
+                bounds,
+                standing,
+                null);
     }
 
     /** A contract that holds up to a slide. */
@@ -47,7 +58,17 @@ public record TaskEntry(
 
     public TaskEntry withDefinition(TaskDefinition newDefinition, List<EarlierContract> earlier) {
         return new TaskEntry(
-                id, newDefinition, streamId, first, earlier, counts, readersPriority, suspectThrough, bounds, standing);
+                id,
+                newDefinition,
+                streamId,
+                first,
+                earlier,
+                counts,
+                readersPriority,
+                suspectThrough,
+                bounds,
+                standing,
+                tenure);
     }
 
     TaskEntry startingAt(long windowEnd, List<Long> countsIds) {
@@ -61,7 +82,8 @@ public record TaskEntry(
                 readersPriority,
                 suspectThrough,
                 bounds,
-                standing);
+                standing,
+                tenure);
     }
 
     TaskEntry withStanding(Standing other) {
@@ -75,12 +97,23 @@ public record TaskEntry(
                 readersPriority,
                 suspectThrough,
                 bounds,
-                other);
+                other,
+                tenure);
     }
 
     TaskEntry withReadersPriority(@Nullable Integer priority) {
         return new TaskEntry(
-                id, definition, streamId, first, earlierContracts, counts, priority, suspectThrough, bounds, standing);
+                id,
+                definition,
+                streamId,
+                first,
+                earlierContracts,
+                counts,
+                priority,
+                suspectThrough,
+                bounds,
+                standing,
+                tenure);
     }
 
     public TaskEntry withSuspectThrough(long windowEnd) {
@@ -94,7 +127,73 @@ public record TaskEntry(
                 readersPriority,
                 windowEnd,
                 bounds,
-                standing);
+                standing,
+                tenure);
+    }
+
+    TaskEntry withTenure(Tenure other) {
+        return new TaskEntry(
+                id,
+                definition,
+                streamId,
+                first,
+                earlierContracts,
+                counts,
+                readersPriority,
+                suspectThrough,
+                bounds,
+                standing,
+                other);
+    }
+
+    /** Null lets it go on for ever. */
+    TaskEntry endingAt(@Nullable Long slide) {
+        Bounds other = new Bounds(bounds.from(), bounds.pastThrough(), slide);
+        return new TaskEntry(
+                id,
+                definition,
+                streamId,
+                first,
+                earlierContracts,
+                counts,
+                readersPriority,
+                suspectThrough,
+                other,
+                standing,
+                tenure);
+    }
+
+    Tenure place() {
+        return tenure == null ? new Tenure(id, null, Long.MIN_VALUE, false) : tenure;
+    }
+
+    /** The id that all its task's revisions go by. */
+    public long taskId() {
+        return tenure == null ? id : tenure.taskId();
+    }
+
+    public int revision() {
+        return definition.revision();
+    }
+
+    /** Whether it is a revision that has yet to be given its first result. Nobody sees those that it makes. */
+    public boolean warmsUp() {
+        return tenure != null && tenure.after() == null;
+    }
+
+    /** The slide past which its results are the task's. Long.MIN_VALUE if all are, and Long.MAX_VALUE while none is. */
+    public long shownAfter() {
+        return Objects.requireNonNullElse(place().after(), Long.MAX_VALUE);
+    }
+
+    /** Whether it is a revision that only keeps its results, and so needs no root, operator, counts or input. */
+    public boolean retired() {
+        return tenure != null && tenure.retired();
+    }
+
+    /** The last slide for which its counts and steps are to run. A revision's end may yet be moved, so it sets none. */
+    public long workEnd() {
+        return oneOff() ? bounds.end() : Long.MAX_VALUE;
     }
 
     public TaskEntry withPlan(QueryPlan plan) {

@@ -79,12 +79,12 @@ public final class UserEdits {
     }
 
     private static @Nullable Long oldestResult(Draft draft, TaskEntry task, ToLongFunction<FeedId> decidedThrough) {
-        if (task.first() == null) {
+        Revisions revisions = Revisions.of(draft.map(), task);
+        if (revisions.first() == null) {
             return null;
         }
-        FeedId results = FeedId.results(task.id());
-        long oldest = task.resultAfter(draft.markOf(results).floor());
-        return oldest <= decidedThrough.applyAsLong(results) ? oldest : null;
+        long oldest = task.resultAfter(revisions.expiredThrough(draft::markOf));
+        return oldest <= revisions.through(decidedThrough) ? oldest : null;
     }
 
     public static void deleteWebhook(Draft draft, String name, Request request) {

@@ -93,7 +93,9 @@ public final class VertexStarts {
         long floor = draft.markOf(feed).floor();
         long origin = map.streamOf(feed).orElseThrow().origin();
         if (edge.from().kind() == Source.Kind.TASK) {
-            return floor < map.task(feed.owner()).orElseThrow().resultAfter(origin) ? Long.MIN_VALUE : floor;
+            Revisions task = Revisions.named(map, edge.from().name()).orElseThrow();
+            long unreadable = task.unreadableThrough(draft);
+            return unreadable < task.newest().resultAfter(origin) ? Long.MIN_VALUE : unreadable;
         }
         return floor <= origin ? Long.MIN_VALUE : edge.history().firstPosition(floor);
     }

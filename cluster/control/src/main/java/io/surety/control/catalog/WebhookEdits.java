@@ -3,7 +3,6 @@ package io.surety.control.catalog;
 import io.surety.api.Applied;
 import io.surety.api.ResultQuery;
 import io.surety.api.Webhooks;
-import io.surety.dataflow.feed.FeedId;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.WebhookDefinition;
@@ -46,13 +45,15 @@ public final class WebhookEdits {
         TaskEntry task = draft.map()
                 .task(wanted.task())
                 .orElseThrow(() -> CatalogEdits.conflict("task " + wanted.task() + " was deleted"));
-        Long first = task.first();
+        Revisions revisions = Revisions.of(draft.map(), task);
+        Long first = revisions.first();
         if (first != null) {
             first = Math.max(
                     first,
-                    task.resultThrough(draft.markOf(FeedId.results(task.id())).safe()));
+                    task.resultThrough(
+                            revisions.through(feed -> draft.markOf(feed).safe())));
         }
-        Long past = task.bounds().pastThrough();
+        Long past = revisions.all().getFirst().bounds().pastThrough();
         if (past != null) {
             // Nobody is to be alerted of a backfill.
             first = Math.max(task.resultAfter(past), Objects.requireNonNullElse(first, Long.MIN_VALUE));
@@ -64,7 +65,7 @@ public final class WebhookEdits {
                         draft.newId(),
                         draft.version(),
                         wanted,
-                        task.id(),
+                        task.taskId(),
                         task.schedule().evenSteps().stepSeconds(),
                         start),
                 before == null ? "" : before.node()));
@@ -95,7 +96,7 @@ public final class WebhookEdits {
 
     static List<WebhookEntry> of(Draft draft, TaskEntry task) {
         return draft.webhooks().stream()
-                .filter(entry -> entry.duty().taskId() == task.id())
+                .filter(entry -> entry.duty().taskId() == task.taskId())
                 .toList();
     }
 }

@@ -16,6 +16,7 @@ import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.Partitioning;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.SideGroup;
 import io.surety.control.catalog.UserEdits;
 import io.surety.control.catalog.WebhookEdits;
@@ -25,7 +26,6 @@ import io.surety.control.removal.Order;
 import io.surety.control.view.ControlView;
 import io.surety.control.view.Upgrades;
 import io.surety.dataflow.feed.Feed;
-import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedStore;
 import io.surety.dataflow.load.BackgroundPace;
 import io.surety.dataflow.load.WorkerLoop;
@@ -58,6 +58,7 @@ public final class ControlReplica {
     private final ControlView view;
     private final BackgroundPace pace;
     private @Nullable Controller controller;
+    private @Nullable Handovers handovers;
     private long ledTerm;
     private long orderedInTerm;
     private long ledSinceMs;
@@ -157,6 +158,9 @@ public final class ControlReplica {
         if (controller != null
                 && (controller.isRedefining() || controller.deletions().holdBack(decisions))) {
             return Async.unavailable("a stream or task is being changed");
+        }
+        if (handovers != null && handovers.holdBack(decisions)) {
+            return Async.unavailable("a task is being given to its next revision");
         }
         if (controller != null && followsAStopOfAll() && controller.isResumptionDue()) {
             return Async.unavailable("the labels must wait until the stop is noted");
@@ -269,10 +273,9 @@ public final class ControlReplica {
                         loop, controller().prepareReport(), _ -> controller().report()));
         office.serve(
                 ControlCalls.DECIDED,
-                id -> CompletableFuture.completedFuture(state().map()
-                        .task(id)
+                id -> CompletableFuture.completedFuture(Revisions.of(state().map(), id)
                         .filter(task -> task.first() != null)
-                        .map(_ -> machine.decidedThrough(FeedId.results(id)))
+                        .map(task -> task.through(machine::decidedThrough))
                         .orElse(Long.MIN_VALUE)));
     }
 
@@ -289,12 +292,16 @@ public final class ControlReplica {
         if (controller != null && (!leads || term != ledTerm)) {
             controller.stop();
             controller = null;
+            Objects.requireNonNull(handovers).stop();
+            handovers = null;
         }
         if (leads && controller == null && !carriesOutOrder(term)) {
             ledTerm = term;
             ledSinceMs = links.platform().clock().monotonicMs();
             controller = new Controller(links, this, pace, rootsFactory.apply(this));
+            handovers = new Handovers(this, controller);
             controller.start();
+            handovers.stateChanged();
         }
     }
 
@@ -331,6 +338,9 @@ public final class ControlReplica {
 
     private void stateChanged() {
         watchers.wake();
+        if (handovers != null) {
+            handovers.stateChanged();
+        }
         if (controller != null) {
             controller.stateChanged();
         }

@@ -1,8 +1,8 @@
 package io.surety.control.controller;
 
 import io.surety.control.ControlMachine;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.TaskEntry;
-import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;
 import io.surety.mesh.Links;
 import io.surety.platform.Loop;
@@ -49,15 +49,17 @@ public final class Deletions {
     }
 
     public CompletableFuture<Long> ofTask(String name, Supplier<CompletableFuture<Long>> delete) {
-        TaskEntry task = replica.state().map().task(name).orElse(null);
+        Revisions task = Revisions.named(replica.state().map(), name).orElse(null);
         if (task == null || task.first() == null) {
             return delete.get();
         }
-        closing.add(task.id());
+        List<Long> ids = task.all().stream().map(TaskEntry::id).toList();
+        closing.addAll(ids);
         long untilMs = nowMs() + PATIENCE_MS;
         // The barrier follows the decisions that are on their way.
-        CompletableFuture<Long> deleted = after(Async.then(loop, barrier.get(), _ -> countAll(task, untilMs)), delete);
-        Runnable reopen = () -> closing.remove(Long.valueOf(task.id()));
+        CompletableFuture<Long> deleted =
+                after(Async.then(loop, barrier.get(), _ -> countAll(task.taskId(), untilMs)), delete);
+        Runnable reopen = () -> ids.forEach(closing::remove);
         loop.when(deleted, _ -> reopen.run(), _ -> reopen.run());
         return deleted;
     }
@@ -73,15 +75,17 @@ public final class Deletions {
                 loop, Async.orElse(Async.within(loop, PATIENCE_MS, "the record", counted), false), _ -> delete.get());
     }
 
-    private CompletableFuture<Boolean> countAll(TaskEntry task, long untilMs) {
+    private CompletableFuture<Boolean> countAll(long taskId, long untilMs) {
         ControlMachine machine = replica.machine();
         if (nowMs() >= untilMs
-                || replica.state().map().task(task.id()).isEmpty()
-                || machine.history().countedThrough(task.id()) >= machine.decidedThrough(FeedId.results(task.id()))) {
+                || Revisions.of(replica.state().map(), taskId)
+                        .filter(task -> task.first() != null
+                                && machine.history().countedThrough(taskId) < task.through(machine::decidedThrough))
+                        .isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
         return Async.then(
-                loop, recorder.countNow(), _ -> Async.then(loop, Async.delay(loop, 1), _ -> countAll(task, untilMs)));
+                loop, recorder.countNow(), _ -> Async.then(loop, Async.delay(loop, 1), _ -> countAll(taskId, untilMs)));
     }
 
     private long nowMs() {

@@ -53,7 +53,10 @@ final class DiskPressure {
                     .filter(survey::diskIsLow)
                     .distinct()
                     .toList();
-            if (!low.isEmpty() && !Upstream.isInner(task.name()) && isFarBehind(draft, task, stream, closed)) {
+            if (!low.isEmpty()
+                    && !Upstream.isInner(task.name())
+                    && !task.retired()
+                    && isFarBehind(draft, task, stream, closed)) {
                 return "task " + task.name() + (task.first() == null ? " waits for a clock to start" : " is far behind")
                         + ", and its input fills the disk of " + NodeAddress.named(low.stream())
                         + "; make room, let the task run, or delete it";

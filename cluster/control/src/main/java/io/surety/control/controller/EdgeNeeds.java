@@ -51,7 +51,9 @@ final class EdgeNeeds {
                 note(
                         map.feedOf(Source.vertex(derivation.vertex())),
                         survey.safeThrough(FeedId.blocks(stream.id(), 0), fed));
-                map.tasksOf(stream.id()).forEach(task -> noteLabels(draft, map, task));
+                map.tasksOf(stream.id()).stream()
+                        .filter(task -> !task.retired())
+                        .forEach(task -> noteLabels(draft, map, task));
             }
         }
     }

@@ -39,7 +39,7 @@ final class Promotions {
         Map<Long, Streak> longer = new HashMap<>();
         List<TaskEntry> earned = new ArrayList<>();
         for (TaskEntry task : map.tasks()) {
-            if (task.standing() == Standing.SETTLED || task.oneOff() || task.first() == null) {
+            if (task.standing() == Standing.SETTLED || task.oneOff() || task.retired() || task.first() == null) {
                 continue;
             }
             StreamEntry stream = map.stream(task.streamId()).orElseThrow();

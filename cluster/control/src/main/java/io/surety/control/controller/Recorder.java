@@ -6,6 +6,7 @@ import io.surety.api.RecordReport.NodeEvent;
 import io.surety.api.Refusals;
 import io.surety.control.ControlMachine;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.history.Entry;
@@ -21,6 +22,7 @@ import io.surety.mesh.Links;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -107,9 +109,9 @@ final class Recorder {
     /** The slide after which a task's results must be kept until they are counted. */
     long needsAfter(TaskEntry task) {
         long nowMs = links.platform().clock().monotonicMs();
-        return nowMs - unreadableSinceMs.getOrDefault(task.id(), nowMs) > REPAIR_PATIENCE_MS
+        return nowMs - unreadableSinceMs.getOrDefault(task.taskId(), nowMs) > REPAIR_PATIENCE_MS
                 ? Long.MAX_VALUE
-                : replica.machine().history().countedThrough(task.id());
+                : replica.machine().history().countedThrough(task.taskId());
     }
 
     List<ClusterStatus.TaskStatus> withTotals(List<ClusterStatus.TaskStatus> tasks) {
@@ -119,7 +121,7 @@ final class Recorder {
                             .map()
                             .task(task.name())
                             .orElseThrow()
-                            .id();
+                            .taskId();
                     return task.withResults(id, totals(Subject.ofTask(task.name()), id));
                 })
                 .toList();
@@ -232,32 +234,31 @@ final class Recorder {
     private boolean countResults(List<Entry.Addition> additions, SortedMap<Long, Long> countedThrough, long nowMs) {
         ControlState state = replica.state();
         ControlMachine machine = replica.machine();
-        List<ControlState.StartedTask> tasks = state.map().tasks().stream()
-                .filter(task -> !task.oneOff())
-                .flatMap(task -> state.startedTask(task.id()).stream())
+        List<Revisions> all = Revisions.allIn(state.map()).stream()
+                .filter(task -> !task.newest().oneOff())
                 .toList();
         // An entry replaces every task's place, also that of one which is not running.
-        state.map().tasks().stream()
-                .filter(task -> !task.oneOff())
-                .forEach(task -> countedThrough.put(task.id(), machine.history().countedThrough(task.id())));
+        all.forEach(task -> countedThrough.put(task.taskId(), machine.history().countedThrough(task.taskId())));
+        List<Revisions> tasks = all.stream()
+                .filter(task -> state.startedTask(task.shown().getLast().id()).isPresent())
+                .toList();
         boolean more = false;
-        for (ControlState.StartedTask started : tasks) {
-            TaskEntry task = started.entry();
+        for (Revisions revisions : tasks) {
+            long id = revisions.taskId();
             long after = Math.max(
-                    machine.history().countedThrough(task.id()),
-                    started.results().floor());
+                    machine.history().countedThrough(id),
+                    revisions.expiredThrough(feed -> Objects.requireNonNull(state.markOfPart(feed))));
+            TaskEntry task = revisions.at(after + 1);
             long decided = machine.decidedThrough(FeedId.results(task.id()));
             OutcomeReader reader = new OutcomeReader(machine, task, after, nowMs);
             if (reader.read(decided, Math.ceilDiv(MAX_STEPS, tasks.size()))) {
-                unreadableSinceMs.remove(task.id());
-                more |= reader.through() < decided;
+                unreadableSinceMs.remove(id);
+                more |= reader.through() < revisions.through(machine::decidedThrough);
             } else {
-                unreadableSinceMs.putIfAbsent(
-                        task.id(), links.platform().clock().monotonicMs());
+                unreadableSinceMs.putIfAbsent(id, links.platform().clock().monotonicMs());
             }
-            reader.runs()
-                    .forEach(run -> additions.add(new Entry.Addition(Subject.ofTask(task.name()), task.id(), run)));
-            countedThrough.put(task.id(), reader.through());
+            reader.runs().forEach(run -> additions.add(new Entry.Addition(Subject.ofTask(task.name()), id, run)));
+            countedThrough.put(id, reader.through());
         }
         unreadableSinceMs.keySet().retainAll(countedThrough.keySet());
         return more;

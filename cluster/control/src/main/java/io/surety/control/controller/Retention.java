@@ -9,6 +9,8 @@ import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.Mending;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.RevisionEdits;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.Feed;
@@ -90,6 +92,7 @@ final class Retention {
             draft.advanceMark(FeedId.blocks(stream.id(), 0), blocksFloor - MARGIN_SLIDES, Long.MIN_VALUE);
             forgetTerms(draft, survey, stream);
         }
+        RevisionEdits.tidy(draft);
     }
 
     private static List<FeedId> outputsBeside(ClusterMap map, StreamEntry stream) {
@@ -113,15 +116,17 @@ final class Retention {
             Draft draft, Survey survey, ControlMachine machine, StreamEntry stream, TaskEntry task, long counted) {
         FeedId results = FeedId.results(task.id());
         long decided = machine.decidedThrough(results);
-        long expired =
-                task.resultThrough(decided) - Math.ceilDiv(task.definition().retainMs(), 1000) - 1;
+        Revisions revisions = Revisions.of(draft.map(), task);
+        long retainMs = revisions.newest().definition().retainMs();
+        long newest = task.warmsUp() ? decided : revisions.through(machine::decidedThrough);
+        long expired = Math.min(decided, task.resultThrough(newest) - Math.ceilDiv(retainMs, 1000) - 1);
         // Results that are made late, after an outage or in a backfill, would otherwise go at once.
         expired = decidedBefore(
-                machine.feed(results),
-                draft.markOf(results).floor(),
-                expired,
-                draft.clusterTimeMs() - task.definition().retainMs());
-
+                machine.feed(results), draft.markOf(results).floor(), expired, draft.clusterTimeMs() - retainMs);
+        if (task.id() != revisions.all().getFirst().id()) {
+            // A task's results go oldest first, whatever holds those of an earlier revision.
+            expired = Math.min(expired, task.shownAfter());
+        }
         draft.advanceMark(results, Math.min(expired, counted), decided);
         long oldestNeeded = draft.markOf(results).floor();
         long blocksNeeded = Long.MAX_VALUE;
@@ -137,7 +142,7 @@ final class Retention {
         }
         FeedId globals = FeedId.globals(task.id());
         draft.advanceMark(globals, oldestNeeded - MARGIN_SLIDES, machine.decidedThrough(globals));
-        return blocksNeeded;
+        return task.retired() ? Long.MAX_VALUE : blocksNeeded;
     }
 
     /** A task that answers early, or is warming up, is ahead of the rings, whose trees must still get there. */

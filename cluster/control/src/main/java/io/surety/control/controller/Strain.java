@@ -101,7 +101,7 @@ public final class Strain {
         return map.startedStreams().stream()
                 .filter(stream -> stream.definition().wallClock())
                 .flatMap(stream -> map.tasksOf(stream.id()).stream())
-                .filter(task -> !map.stopped().containsKey(task.id()) && !task.backfills());
+                .filter(task -> !map.stopped().containsKey(task.id()) && !task.backfills() && !task.retired());
     }
 
     private static List<TaskEntry> tasksWithin(
@@ -126,7 +126,7 @@ public final class Strain {
     /** Waiting for slides that still have an earlier, longer lateness is no strain, nor is a backfill. */
     private static long limitAtMs(double margin, ClusterMap map, TaskEntry task, long slide) {
         StreamEntry stream = map.stream(task.streamId()).orElseThrow();
-        if (!stream.hasCeilingAt(slide)) {
+        if (!stream.hasCeilingAt(slide) || slide > task.bounds().end()) {
             return Long.MAX_VALUE;
         }
         long waitMs = Math.max(

@@ -28,14 +28,16 @@ final class TaskStops {
             long due = draft.dueThrough(stream);
             for (TaskEntry task : map.tasksOf(stream.id())) {
                 long decided = machine.decidedThrough(FeedId.results(task.id()));
-                if (task.resultAfter(decided) <= due) {
+                if (task.resultAfter(decided) <= Math.min(due, task.bounds().end())) {
                     waiting.put(task.id(), decided);
                 }
                 TaskStop stop = map.stopped().get(task.id());
                 if (stop != null && stop.mayEnd() && task.resultAfter(stop.after()) <= decided) {
                     draft.setStop(task.id(), null);
                     draft.record("resumed task " + task.name(), "a later try got further");
-                } else if (stop == null && Objects.equals(waitingAfter.get(task.id()), decided)) {
+                } else if (stop == null
+                        && decided < task.bounds().end()
+                        && Objects.equals(waitingAfter.get(task.id()), decided)) {
                     causeFor(map, stream, task, causes).ifPresent(cause -> {
                         draft.setStop(task.id(), new TaskStop(decided, cause));
                         draft.record("stopped task " + task.name(), cause);

@@ -4,6 +4,7 @@ import io.surety.api.ClusterStatus.TaskStatus;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Graph;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.VertexEntry;
@@ -25,13 +26,16 @@ record TaskWaits(ControlState state, Map<Long, List<String>> lacks, long nowMs) 
 
     TaskStatus explain(TaskStatus status) {
         ClusterMap map = state.map();
-        TaskEntry task = map.task(status.name()).orElseThrow();
+        TaskEntry task = Revisions.named(map, status.name())
+                .orElseThrow()
+                .at(status.newest() == null ? Long.MIN_VALUE : status.newest() + 1);
         boolean started = task.first() != null;
         if (started && status.lagSeconds() == 0 && lacks.isEmpty()) {
             return status;
         }
         Source self = Source.task(task.name());
-        List<Source> steps = Stream.concat(Stream.of(self), new Graph(map).upstreamOf(self).stream())
+        Source read = Source.stream(task.definition().stream());
+        List<Source> steps = Stream.concat(Stream.of(self, read), new Graph(map).upstreamOf(read).stream())
                 .toList();
         return steps.reversed().stream()
                 .flatMap(step -> lacksOf(step, status))
@@ -65,7 +69,10 @@ record TaskWaits(ControlState state, Map<Long, List<String>> lacks, long nowMs) 
         return switch (step.kind()) {
             case STREAM, TABLE, COUNTS -> map.stream(step.name()).map(StreamEntry::id).stream();
             case VERTEX -> map.vertex(step.name()).map(VertexEntry::id).stream();
-            case TASK, GLOBALS, ROWS -> map.task(step.name()).map(TaskEntry::id).stream();
+            case TASK, GLOBALS, ROWS ->
+                Revisions.named(map, step.name()).stream()
+                        .flatMap(task -> task.shown().stream())
+                        .map(TaskEntry::id);
         };
     }
 

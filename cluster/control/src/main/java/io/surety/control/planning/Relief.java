@@ -123,7 +123,8 @@ final class Relief {
         ClusterMap map = draft.map();
         Overload overload = map.overload();
         TaskEntry task = map.tasks().stream()
-                .filter(each -> each.first() != null && each.plan().keyed() != null && !each.backfills())
+                .filter(each ->
+                        each.first() != null && each.plan().keyed() != null && !each.backfills() && !each.retired())
                 .filter(each -> overload.lightens(each.id())
                         ? next.contains(each) && mayDegrade(map, each, late)
                         : starved.stream().anyMatch(other -> yields(each, other) && !isEarlyPeer(map, each, other)))

@@ -20,6 +20,7 @@ import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Request;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.history.History;
@@ -100,7 +101,7 @@ public final class ClientRequests {
 
     private boolean exists(long id) {
         ClusterMap map = control.state().map();
-        return map.task(id).isPresent() || map.stream(id).isPresent();
+        return Revisions.of(map, id).isPresent() || map.stream(id).isPresent();
     }
 
     public CompletableFuture<Ticket> ticket() {

@@ -5,6 +5,7 @@ import io.surety.api.Webhooks;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.WebhookEntry;
 import io.surety.mesh.Async;
 import io.surety.platform.Loop;
@@ -62,7 +63,7 @@ public record WebhookRequests(
         return state.webhooks().stream()
                 .filter(wanted)
                 .flatMap(entry ->
-                        state.startedTask(entry.duty().taskId()).map(task -> entry.dutyFor(task.entry())).stream())
+                        Revisions.asOne(state, entry.duty().taskId()).map(task -> entry.dutyFor(task.entry())).stream())
                 .toList();
     }
 
@@ -102,7 +103,8 @@ public record WebhookRequests(
 
     static Status statusOf(WebhookEntry entry, ControlState state) {
         Cursor cursor = entry.duty().cursor();
-        ControlState.StartedTask task = state.startedTask(entry.duty().taskId()).orElse(null);
+        ControlState.StartedTask task =
+                Revisions.asOne(state, entry.duty().taskId()).orElse(null);
         long lagSeconds = 0;
         Missed missed = cursor.missed();
         if (task != null) {

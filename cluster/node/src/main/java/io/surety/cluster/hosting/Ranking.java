@@ -74,7 +74,11 @@ final class Ranking {
 
     private void raise(TaskEntry task, long rank) {
         raise(new Work.Task(task.id()), rank);
-        if (task.first() != null) {
+        if (!task.warmsUp()) {
+            // Subscribers go by this id, which outlives its revision.
+            raise(new Work.Task(task.taskId()), rank);
+        }
+        if (task.first() != null && !task.retired()) {
             StreamEntry stream = map.stream(task.streamId()).orElseThrow();
             for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
                 long id = stream.countsOf(task, window.measure()).id();

@@ -288,7 +288,7 @@ final class ClusterContext implements PartitionContext {
                 .map(entry -> List.copyOf(entry.placement().hosts()))
                 .orElse(List.of());
         List<KeyedPlan> keyed = map.tasksOf(stream.id()).stream()
-                .filter(task -> !task.oneOff() || stream.oneOff())
+                .filter(task -> !task.retired() && (!task.oneOff() || stream.oneOff()))
                 .flatMap(task -> Stream.ofNullable(task.plan().keyed()))
                 .toList();
         bytesPerKey = KeyPrice.bytesOf(stream.schema(), keyed);

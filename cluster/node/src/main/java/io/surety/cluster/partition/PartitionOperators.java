@@ -85,11 +85,14 @@ final class PartitionOperators {
         unwanted.forEach(id -> Objects.requireNonNull(tasks.remove(id)).part().delete());
         List<TaskEntry> computed = entry.placement().computes(services.links().self()) ? wanted : List.of();
         indexes.keepOnly(computed.stream()
-                .filter(task -> task.apartFor() == 0)
+                .filter(task -> task.apartFor() == 0 && !task.retired())
                 .map(TaskEntry::plan)
                 .toList());
-        indexes.keepApartOnly(
-                wanted.stream().map(TaskEntry::apartFor).filter(id -> id != 0).collect(Collectors.toSet()));
+        indexes.keepApartOnly(wanted.stream()
+                .filter(task -> !task.retired())
+                .map(TaskEntry::apartFor)
+                .filter(id -> id != 0)
+                .collect(Collectors.toSet()));
         backfilling = Stream.concat(
                         wanted.stream().filter(TaskEntry::backfills).map(TaskEntry::id),
                         map.verticesBeside(streamId).stream()
@@ -180,7 +183,7 @@ final class PartitionOperators {
                 ? Long.MAX_VALUE
                 : new Graph(map)
                         .readersOf(vertex.vertex().asSource()).stream()
-                                .mapToLong(task -> task.bounds().end())
+                                .mapToLong(TaskEntry::workEnd)
                                 .max()
                                 .orElse(Long.MAX_VALUE);
     }

@@ -99,7 +99,7 @@ public final class Gathers {
         Set<Long> unwanted = new TreeSet<>(gathers.keySet());
         if (state.map().control().computes(services.links().self())) {
             state.map().tasks().stream()
-                    .filter(task -> task.plan().gathersAcrossPartitions())
+                    .filter(task -> task.plan().gathersAcrossPartitions() && !task.retired())
                     .flatMap(task -> state.startedTask(task.id()).stream())
                     .forEach(task -> {
                         unwanted.remove(task.entry().id());

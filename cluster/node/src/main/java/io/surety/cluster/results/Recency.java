@@ -1,6 +1,7 @@
 package io.surety.cluster.results;
 
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.view.ControlView;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ final class Recency {
     /** Takes in the result that is wanted next. One that wants no more ends as it was. */
     void wants(long windowEnd) {
         if (windowEnd != WantedSlides.NO_MORE) {
-            control.state().startedTask(taskId).ifPresent(task -> live = isNear(windowEnd, Long.MAX_VALUE, task));
+            Revisions.asOne(control.state(), taskId).ifPresent(task -> live = isNear(windowEnd, Long.MAX_VALUE, task));
         }
     }
 }

@@ -10,24 +10,27 @@ import io.surety.protocol.FailedSlide;
 import io.surety.protocol.HashRange;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Puts results together from a task's feeds: the header, the globals and each partition's rows. */
 final class ResultAssembler {
-    private final TaskEntry task;
-    private final boolean readsRows;
+    /** How to read one revision of the task. */
+    record Reading(TaskEntry task, TaskFeeds feeds, HashRange share, boolean readsRows) {}
 
-    private final TaskRows rows;
-    private final TaskFeeds feeds;
+    private final Function<TaskEntry, Reading> readingOf;
+    private Reading reading;
+    private TaskEntry task;
+    private TaskRows rows;
     private FeedCursor headers;
+    private long switchedAt = Long.MIN_VALUE;
 
-    ResultAssembler(TaskFeeds feeds, TaskEntry task, HashRange share, boolean readsRows) {
+    ResultAssembler(TaskEntry task, Function<TaskEntry, Reading> readingOf) {
+        this.readingOf = readingOf;
         this.task = task;
-        this.feeds = feeds;
-        this.readsRows = readsRows;
-
-        this.rows = new TaskRows(feeds, task, share);
-        this.headers = feeds.cursor(FeedId.results(task.id()), task.start());
+        this.reading = readingOf.apply(task);
+        this.rows = new TaskRows(reading.feeds, task, reading.share);
+        this.headers = reading.feeds.cursor(FeedId.results(task.id()), task.start());
     }
 
     RowView view() {
@@ -36,11 +39,14 @@ final class ResultAssembler {
 
     /** No result before this slide can be made any more. */
     long earliest() {
-        return rows.earliest();
+        return Math.max(switchedAt, rows.earliest());
     }
 
-    /** Whether a result can be made. If not, starts the reads that it needs. */
-    boolean gather(long windowEnd, List<PartitionEntry> owners) {
+    /** Whether a revision's result can be made. If not, starts the reads that it needs. */
+    boolean gather(TaskEntry maker, long windowEnd, List<PartitionEntry> owners) {
+        if (maker.id() != task.id()) {
+            switchTo(maker, windowEnd);
+        }
         headers = headers.at(windowEnd);
         // A header stands at the last slide of its run, and a read that meets a hole can stop short of it.
         if (awaitsHeader()) {
@@ -48,7 +54,7 @@ final class ResultAssembler {
             rows.readAhead(windowEnd);
             return false;
         }
-        return rows.read(windowEnd, readsRows ? owners : List.of(), header().coverage()::withholds);
+        return rows.read(windowEnd, reading.readsRows ? owners : List.of(), header().coverage()::withholds);
     }
 
     boolean awaitsHeader() {
@@ -64,9 +70,10 @@ final class ResultAssembler {
         ResultHeader header = header();
         return new ResultLines(
                 task.oneOff() ? "query" : task.name(),
+                task.revision(),
                 windowEnd,
                 header,
-                header.gaps(feeds.backups().gapsIn(task, windowEnd)),
+                header.gaps(reading.feeds.backups().gapsIn(task, windowEnd)),
                 globalsAt(header, windowEnd),
                 view(),
                 nextChange());
@@ -91,6 +98,16 @@ final class ResultAssembler {
         return Math.min(
                 rows.nextPossibleChange(),
                 Objects.requireNonNull(headers.peek()).slide() + 1);
+    }
+
+    /** The view stays, so its readers go on with changes as between any two results. */
+    private void switchTo(TaskEntry maker, long windowEnd) {
+        reading = readingOf.apply(maker);
+        task = maker;
+        switchedAt = windowEnd;
+        view().follow(maker.plan(), reading.share);
+        rows = new TaskRows(reading.feeds, maker, reading.share, view());
+        headers = reading.feeds.cursor(FeedId.results(maker.id()), maker.start());
     }
 
     private Globals globalsAt(ResultHeader header, long windowEnd) {

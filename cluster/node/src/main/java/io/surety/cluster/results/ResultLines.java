@@ -32,6 +32,7 @@ final class ResultLines {
 
     ResultLines(
             String task,
+            int revision,
             long windowEnd,
             ResultHeader header,
             List<InputFlaw.Gap> gaps,
@@ -47,8 +48,8 @@ final class ResultLines {
         ByteWriter out = new ByteWriter();
         text(
                 out,
-                "{\"task\":" + Json.MAPPER.writeValueAsString(task) + ",\"window_end\":" + windowEnd
-                        + ",\"quality\":{" + quality(header, globals) + gap(gaps) + doubts(header.doubts())
+                "{\"task\":" + Json.MAPPER.writeValueAsString(task) + ",\"window_end\":" + windowEnd + ",\"revision\":"
+                        + revision + ",\"quality\":{" + quality(header, globals) + gap(gaps) + doubts(header.doubts())
                         + "},\"decided_at\":"
                         + BigDecimal.valueOf(header.decidedAtMs(), 3).toPlainString() + ",\"slide_readings\":"
                         + header.slideReadings(globals) + ",");

@@ -6,6 +6,7 @@ import io.surety.api.ResultsGoneException;
 import io.surety.api.Subscription;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Revisions;
 import io.surety.mesh.Nudge;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
@@ -243,7 +244,7 @@ final class ResultSubscription implements Subscription {
     /** Null until the task has started, and while this node cannot know that it still exists. */
     private ControlState.@Nullable StartedTask servedTask() {
         ControlState state = services.control().currentOrNull();
-        if (state != null && state.map().task(taskId).isEmpty()) {
+        if (state != null && Revisions.of(state.map(), taskId).isEmpty()) {
             throw taskDeleted();
         }
         unsureMs = state == null ? unsureMs : 0;
@@ -251,7 +252,7 @@ final class ResultSubscription implements Subscription {
             throw SuretyException.unavailable("node " + services.links().self()
                     + " cannot tell whether its catalog is current; go on at another node");
         }
-        return state == null ? null : state.startedTask(taskId).orElse(null);
+        return state == null ? null : Revisions.asOne(state, taskId).orElse(null);
     }
 
     private byte[] finish(Reader done, long nowMs) {

@@ -4,6 +4,7 @@ import io.surety.api.ResultsGoneException;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.TaskStop;
 import io.surety.dataflow.feed.FeedId;
@@ -34,7 +35,8 @@ final class SharedView {
 
     private final NodeServices services;
     private final TaskViews views;
-    private final TaskEntry task;
+    private final long taskId;
+    private final String name;
     private final Recency recency;
     private final Nudge advance;
     private final ResultAssembler assembler;
@@ -43,15 +45,23 @@ final class SharedView {
     private @Nullable ResultLines published;
     private Loop.@Nullable Timer idle;
 
-    SharedView(NodeServices services, TaskViews views, TaskEntry task, HashRange share, boolean readsRows) {
+    /** @param first the revision that makes the first result that is wanted */
+    SharedView(NodeServices services, TaskViews views, TaskEntry first, ViewKind kind) {
         this.services = services;
         this.views = views;
-        this.task = task;
-        this.recency = new Recency(services.control(), task.id());
+        this.taskId = kind.taskId();
+        this.name = first.name();
+        this.recency = new Recency(services.control(), taskId);
         Loop loop = views.loopFor(recency);
         this.advance = new Nudge(loop, this::advance);
-        this.assembler =
-                new ResultAssembler(new TaskFeeds(services, loop, task.id(), share, advance), task, share, readsRows);
+        this.assembler = new ResultAssembler(first, task -> {
+            HashRange share = kind.shareOf(task.plan());
+            return new ResultAssembler.Reading(
+                    task,
+                    new TaskFeeds(services, loop, task.id(), share, advance),
+                    share,
+                    kind.readsRowsOf(task.plan()));
+        });
         this.claim = services.links()
                 .platform()
                 .heap()
@@ -119,8 +129,7 @@ final class SharedView {
         } catch (ViewTooLargeException _) {
             giveUp();
         } catch (RuntimeException defect) {
-            SuretyException failure =
-                    Defects.contain(services.links().platform(), "the results of " + task.name(), defect);
+            SuretyException failure = Defects.contain(services.links().platform(), "the results of " + name, defect);
             readers().forEach(reader -> reader.fail(failure));
         }
         // Its lines outlive it, and the next view must not take their room.
@@ -159,12 +168,13 @@ final class SharedView {
     private boolean makeNext() {
         stopIdling();
         ControlState state = services.control().state();
-        ControlState.StartedTask started = state.startedTask(task.id()).orElse(null);
+        ControlState.StartedTask started = Revisions.asOne(state, taskId).orElse(null);
         if (started == null) {
             readers().forEach(reader -> reader.fail(ResultSubscription.taskDeleted()));
             return false;
         }
         long windowEnd = target();
+        TaskEntry task = Revisions.of(state.map(), taskId).orElseThrow().at(windowEnd);
         try {
             TaskStop stop = state.map().stopped().get(task.id());
             if (stop != null && windowEnd > stop.after()) {
@@ -172,10 +182,11 @@ final class SharedView {
             }
             List<PartitionEntry> owners =
                     state.map().stream(task.streamId()).orElseThrow().ownersOf(windowEnd);
-            if (owners.isEmpty() && task.plan().keyed() != null) {
+            if (windowEnd <= task.shownAfter()
+                    || (owners.isEmpty() && task.plan().keyed() != null)) {
                 throw new ResultsGoneException(started.oldestResult());
             }
-            if (!assembler.gather(windowEnd, owners)) {
+            if (!assembler.gather(task, windowEnd, owners)) {
                 ResultSubscription.requireRetained(started, windowEnd);
                 return false;
             }

@@ -6,6 +6,7 @@ import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.view.ControlView;
 import io.surety.dataflow.load.WorkerLoop;
@@ -40,9 +41,7 @@ public final class Subscriptions {
     private final NodeServices services;
     private final Loop loop;
     private final Set<ResultSubscription> open = new LinkedHashSet<>();
-    private final Map<Kind, TaskViews> shared = new HashMap<>();
-
-    private record Kind(long taskId, boolean readsRows, HashRange share, boolean background) {}
+    private final Map<ViewKind, TaskViews> shared = new HashMap<>();
 
     public Subscriptions(NodeServices services) {
         this.services = services;
@@ -76,27 +75,35 @@ public final class Subscriptions {
 
     public CompletableFuture<Subscription> start(TaskEntry task, ResultQuery query) {
         Long followed = query.tracking().taskId();
-        if (followed != null && followed != task.id()) {
+        if (followed != null && followed != task.taskId()) {
             throw new SuretyException(
                     ErrorCode.NOT_FOUND, "the task " + task.name() + " was deleted, and another now has its name");
         }
         // Refuses a key or share that does not fit while the reply can still carry an error status.
-        RowView.requireFit(task.plan(), query.key(), query.share());
+        RowView.requireFit(makerOf(task, query.from()).plan(), query.key(), query.share());
         requireSeconds("from", query.from());
         requireSeconds("until", query.until());
         if (query.from() != null) {
             long from = query.from();
-            services.control()
-                    .state()
-                    .startedTask(task.id())
+            Revisions.asOne(services.control().state(), task.taskId())
                     .ifPresent(started -> ResultSubscription.requireRetained(started, from));
             return open(task, query, from);
         }
         return Async.then(
-                loop, services.control().ask(ControlCalls.DECIDED, task.id(), ControlView.PATIENCE_MS), decided -> {
-                    boolean hasResult = task.first() != null && decided > task.start();
+                loop, services.control().ask(ControlCalls.DECIDED, task.taskId(), ControlView.PATIENCE_MS), decided -> {
+                    Long first = Revisions.of(services.control().map(), task.taskId())
+                            .map(Revisions::first)
+                            .orElse(null);
+                    boolean hasResult = first != null && decided >= first;
                     return open(task, query, hasResult ? task.resultThrough(decided) : ResultQuery.FIRST);
                 });
+    }
+
+    /** The revision whose results a subscription begins with. */
+    private TaskEntry makerOf(TaskEntry task, @Nullable Long from) {
+        return Revisions.of(services.control().map(), task.taskId())
+                .map(all -> all.at(from == null ? Long.MAX_VALUE : from))
+                .orElse(task);
     }
 
     /** A time in a finer unit would be waited for without end. */
@@ -110,7 +117,7 @@ public final class Subscriptions {
 
     private CompletableFuture<Subscription> open(TaskEntry task, ResultQuery query, long from) {
         services.links().peers().requireMajority();
-        if (services.control().map().task(task.id()).isEmpty()) {
+        if (Revisions.of(services.control().map(), task.taskId()).isEmpty()) {
             throw new SuretyException(ErrorCode.NOT_FOUND, "the task " + task.name() + " was deleted");
         }
         if (open.size() >= MAX_SUBSCRIBERS) {
@@ -119,8 +126,8 @@ public final class Subscriptions {
         }
         ResultSubscription subscription = new ResultSubscription(
                 services,
-                viewsFor(task, query, from),
-                task.id(),
+                viewsFor(makerOf(task, from), query, from),
+                task.taskId(),
                 query,
                 from,
                 ended -> loop.execute(() -> open.remove(ended)));
@@ -131,9 +138,7 @@ public final class Subscriptions {
     /** One that may have nothing to send yet is granted at once. */
     private boolean hasLineDue(TaskEntry task, ResultQuery query, long from) {
         return !query.skipEmpty()
-                && services.control()
-                        .state()
-                        .startedTask(task.id())
+                && Revisions.asOne(services.control().state(), task.taskId())
                         .filter(started -> Math.max(from, started.oldestResult())
                                 <= started.results().safe())
                         .isPresent();
@@ -151,14 +156,14 @@ public final class Subscriptions {
     private TaskViews viewsFor(TaskEntry task, ResultQuery query, long from) {
         shared.values().retainAll(open.stream().map(ResultSubscription::views).collect(Collectors.toSet()));
         // Without rows, a line needs them only to tell whether it is empty, or for globals that are aggregates of them.
-        boolean readsRows = task.plan().keyed() != null
-                && (query.rows() != ResultQuery.Rows.NONE
-                        || query.skipEmpty()
-                        || !task.plan().gather().summaries().isEmpty());
+        boolean wantsRows = query.rows() != ResultQuery.Rows.NONE
+                || query.skipEmpty()
+                || !task.plan().gather().summaries().isEmpty();
+        boolean readsRows = wantsRows && task.plan().keyed() != null;
         HashRange share = readsRows ? shareFor(task, query, from) : query.share();
         return shared.computeIfAbsent(
-                new Kind(task.id(), readsRows, share, query.background()),
-                _ -> new TaskViews(services, loopFor(readsRows), task.id(), share, readsRows, query.background()));
+                new ViewKind(task.taskId(), wantsRows, share, !share.equals(query.share()), query.background()),
+                kind -> new TaskViews(services, loopFor(readsRows), kind));
     }
 
     /**
@@ -168,7 +173,7 @@ public final class Subscriptions {
      */
     private HashRange shareFor(TaskEntry task, ResultQuery query, long from) {
         ControlState state = services.control().state();
-        ControlState.StartedTask started = state.startedTask(task.id()).orElse(null);
+        ControlState.StartedTask started = Revisions.asOne(state, task.taskId()).orElse(null);
         HashRange own = ItemShare.of(task.plan(), query.key()).orElse(null);
         // A leap passes over the results in which the view has no input, and only those.
         if (own == null
@@ -178,12 +183,13 @@ public final class Subscriptions {
             return query.share();
         }
         boolean live = Recency.isNear(Math.max(from, started.oldestResult()), Long.MAX_VALUE, started);
-        long ofOneKey =
-                shared.keySet().stream().filter(kind -> kind.share.width() == 1).count();
+        long ofOneKey = shared.keySet().stream()
+                .filter(kind -> kind.share().width() == 1)
+                .count();
         if (Recency.isSoon(query.until(), started) || (!live && ofOneKey < FEW_VIEWS_OF_A_KEY)) {
             return own;
         }
-        if (live && shared.containsKey(new Kind(task.id(), true, HashRange.ALL, query.background()))) {
+        if (live && shared.containsKey(new ViewKind(task.taskId(), true, HashRange.ALL, false, query.background()))) {
             return HashRange.ALL;
         }
         return state.map().stream(task.streamId()).orElseThrow().currentPartitions().stream()

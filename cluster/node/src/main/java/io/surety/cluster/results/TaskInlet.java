@@ -1,7 +1,9 @@
 package io.surety.cluster.results;
 
 import io.surety.cluster.services.NodeServices;
+import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
@@ -31,53 +33,55 @@ public final class TaskInlet implements Inlet {
     private final Loop loop;
 
     /** Null if it has been deleted, as its reader then has too. */
-    private final @Nullable TaskEntry task;
+    private final @Nullable Long taskId;
 
+    private final HashRange keys;
     private final Grant grant;
     private final Runnable onInput;
     private @Nullable ResultAssembler assembler;
     private @Nullable Delivery made;
+    private @Nullable Watch watch;
+    private boolean closed;
     private boolean retrying;
+
+    /** How far a revision whose rows all go to another part has decided. A later revision may have rows for this one. */
+    private record Watch(long revisionId, FeedCursor headers) {}
 
     public TaskInlet(NodeServices services, Loop loop, String name, HashRange keys, Grant grant, Runnable onInput) {
         this.grant = grant;
         this.services = services;
         this.loop = loop;
-        this.task = services.control()
-                .map()
-                .task(name)
-                .filter(named -> named.first() != null)
-                .orElse(null);
+        this.keys = keys;
+        this.taskId = services.control().map().task(name).map(TaskEntry::taskId).orElse(null);
         this.onInput = onInput;
-        boolean shared = task != null && task.plan().rowsCanBeShared();
-        if (task != null && (shared || keys.from() == 0)) {
-            assembler = new ResultAssembler(
-                    new TaskFeeds(services, loop, task.id(), onInput),
-                    task,
-                    shared ? keys : HashRange.ALL,
-                    task.plan().keyed() != null);
-            assembler.view().growOnlyIf(this::mayGrowBy);
-        }
     }
 
     @Override
     public @Nullable Delivery past(long slide) {
-        if (task == null || assembler == null) {
-            return task == null ? null : new Delivery(slide, Long.MAX_VALUE, List.of());
+        Revisions task = taskId == null || closed
+                ? null
+                : Revisions.of(services.control().map(), taskId).orElse(null);
+        Long first = task == null ? null : task.first();
+        if (task == null || first == null) {
+            return null;
         }
-        long windowEnd = task.resultAfter(Math.max(slide, task.start()));
+        long windowEnd = task.newest().resultAfter(Math.max(slide, first - 1));
         if (windowEnd > slide + 1) {
             return new Delivery(slide, windowEnd - 1, List.of());
         }
         if (made == null || made.through() <= slide) {
-            made = gather(task, assembler, windowEnd) ? make(assembler, windowEnd) : null;
+            made = deliver(task.at(windowEnd), windowEnd);
         }
         return made == null || made.after() == slide ? made : new Delivery(slide, made.through(), List.of());
     }
 
     @Override
     public @Nullable Mark mark() {
-        return task == null ? null : services.control().mark(FeedId.results(task.id()));
+        return taskId == null
+                ? null
+                : Revisions.asOne(services.control().state(), taskId)
+                        .map(ControlState.StartedTask::results)
+                        .orElse(null);
     }
 
     @Override
@@ -96,15 +100,19 @@ public final class TaskInlet implements Inlet {
 
     @Override
     public void close() {
+        closed = true;
         assembler = null;
     }
 
-    private boolean gather(TaskEntry task, ResultAssembler from, long windowEnd) {
-        List<PartitionEntry> owners = services.control().map().stream(task.streamId())
-                .map(stream -> stream.ownersOf(windowEnd))
-                .orElse(List.of());
+    private @Nullable Delivery deliver(TaskEntry maker, long windowEnd) {
         try {
-            return (!owners.isEmpty() || task.plan().keyed() == null) && from.gather(windowEnd, owners);
+            if (windowEnd <= maker.shownAfter()) {
+                // It has expired with its revision, and the mark will say so.
+                return null;
+            }
+            return maker.plan().rowsCanBeShared() || keys.from() == 0
+                    ? rowsOf(maker, windowEnd)
+                    : nothingOf(maker, windowEnd);
         } catch (SuretyException outOfReach) {
             // A subscriber would go on at another node. Here the other replicas already do.
             if (!retrying) {
@@ -114,8 +122,36 @@ public final class TaskInlet implements Inlet {
                     onInput.run();
                 });
             }
-            return false;
+            return null;
         }
+    }
+
+    private @Nullable Delivery rowsOf(TaskEntry maker, long windowEnd) {
+        if (assembler == null) {
+            assembler = new ResultAssembler(
+                    maker,
+                    task -> new ResultAssembler.Reading(
+                            task,
+                            new TaskFeeds(services, loop, task.id(), onInput),
+                            task.plan().rowsCanBeShared() ? keys : HashRange.ALL,
+                            task.plan().keyed() != null));
+            assembler.view().growOnlyIf(this::mayGrowBy);
+        }
+        List<PartitionEntry> owners = services.control().map().stream(maker.streamId())
+                .map(stream -> stream.ownersOf(windowEnd))
+                .orElse(List.of());
+        boolean gathered =
+                (!owners.isEmpty() || maker.plan().keyed() == null) && assembler.gather(maker, windowEnd, owners);
+        return gathered ? make(assembler, windowEnd) : null;
+    }
+
+    private @Nullable Delivery nothingOf(TaskEntry maker, long windowEnd) {
+        assembler = null;
+        FeedCursor headers = watch != null && watch.revisionId == maker.id()
+                ? watch.headers.at(windowEnd)
+                : new TaskFeeds(services, loop, maker.id(), onInput).cursor(FeedId.results(maker.id()), windowEnd - 1);
+        watch = new Watch(maker.id(), headers);
+        return headers.reaches(windowEnd, 0) ? new Delivery(windowEnd - 1, headers.through(), List.of()) : null;
     }
 
     private Delivery make(ResultAssembler from, long windowEnd) {

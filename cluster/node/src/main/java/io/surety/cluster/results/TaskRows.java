@@ -33,10 +33,15 @@ final class TaskRows {
     private long knownGaps;
 
     TaskRows(TaskFeeds feeds, TaskEntry task, HashRange share) {
+        this(feeds, task, share, new RowView(task.plan(), share));
+    }
+
+    /** Into a view that has no input yet. */
+    TaskRows(TaskFeeds feeds, TaskEntry task, HashRange share, RowView view) {
         this.feeds = feeds;
         this.task = task;
         this.share = share;
-        this.view = new RowView(task.plan(), share);
+        this.view = view;
         this.globals = feeds.cursor(FeedId.globals(task.id()), task.start());
     }
 

@@ -2,12 +2,12 @@ package io.surety.cluster.results;
 
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.load.Work;
 import io.surety.dataflow.load.WorkerLoop;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
-import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,27 +25,16 @@ final class TaskViews {
 
     private final NodeServices services;
     private final WorkerLoop loop;
-    private final Work work;
-    private final HashRange share;
-    private final boolean readsRows;
-    private final boolean background;
+
+    private final ViewKind kind;
     private final UnsentLines unsent;
     private final List<SharedView> views = new ArrayList<>();
     private int taskPriority;
 
-    TaskViews(
-            NodeServices services,
-            WorkerLoop loop,
-            long taskId,
-            HashRange share,
-            boolean readsRows,
-            boolean background) {
+    TaskViews(NodeServices services, WorkerLoop loop, ViewKind kind) {
         this.services = services;
         this.loop = loop;
-        this.work = new Work.Task(taskId);
-        this.share = share;
-        this.readsRows = readsRows;
-        this.background = background;
+        this.kind = kind;
         this.unsent = new UnsentLines(services.links().platform(), loop);
     }
 
@@ -55,12 +44,12 @@ final class TaskViews {
 
     /** The way to the loop for a view or a subscriber. While that is back in the history, it goes after the live ones. */
     Loop loopFor(Recency recency) {
-        return background ? loop.history() : loop.forWorkWhile(work, recency::isLive);
+        return kind.background() ? loop.history() : loop.forWorkWhile(work(), recency::isLive);
     }
 
     /** Whether the loop has long been too busy with other work for this task's live results. Safe on any loop. */
     boolean isStarved() {
-        return !background && loop.lagMs(work) > STARVED_MS && loop.sinceLastTaskMs() < LONG_STEP_MS;
+        return !kind.background() && loop.lagMs(work()) > STARVED_MS && loop.sinceLastTaskMs() < LONG_STEP_MS;
     }
 
     UnsentLines unsent() {
@@ -73,7 +62,7 @@ final class TaskViews {
         SharedView view = views.stream()
                 .filter(known -> suits(known, reader, task))
                 .max(Comparator.comparingLong(SharedView::position))
-                .orElseGet(() -> open(task.entry(), reader.wanted()));
+                .orElseGet(() -> open(reader.wanted()));
         reader.moveTo(view, false);
     }
 
@@ -110,22 +99,29 @@ final class TaskViews {
                 "this node has too little heap left for this subscription; try again, at another node, or with a smaller share");
     }
 
+    private Work work() {
+        return new Work.Task(kind.taskId());
+    }
+
     private int livePriority() {
-        return background ? Integer.MIN_VALUE : Math.max(Integer.MIN_VALUE + 1, taskPriority) - 1;
+        return kind.background() ? Integer.MIN_VALUE : Math.max(Integer.MIN_VALUE + 1, taskPriority) - 1;
     }
 
     private static boolean suits(SharedView view, Reader reader, ControlState.StartedTask task) {
         return view.canServe(reader) && Recency.isNear(view.target(), reader.wanted(), task);
     }
 
-    private SharedView open(TaskEntry task, long wanted) {
+    private SharedView open(long wanted) {
+        TaskEntry maker = Revisions.of(services.control().map(), kind.taskId())
+                .orElseThrow(ResultSubscription::taskDeleted)
+                .at(wanted);
         long bytes = views.stream().mapToLong(SharedView::heapBytes).max().orElse(0);
         boolean foremost = views.stream().allMatch(other -> other.position() < wanted);
         if (bytes > 0
                 && !services.links().platform().heap().admits(bytes, foremost ? livePriority() : Integer.MIN_VALUE)) {
             throw shortage();
         }
-        SharedView view = new SharedView(services, this, task, share, readsRows);
+        SharedView view = new SharedView(services, this, maker, kind);
         views.add(view);
         return view;
     }

@@ -7,10 +7,10 @@ import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.VertexEntry;
 import io.surety.control.controller.ControlReplica;
-import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.rows.ShownGlobals;
 import io.surety.protocol.HashRange;
 import io.surety.query.graph.OperatorSpec;
@@ -21,6 +21,7 @@ import io.surety.storage.MissingSlidesException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -33,12 +34,12 @@ final class InputLabels {
 
     /** A task that is read, and how far its labels have been. */
     private static final class Input {
-        final TaskEntry task;
+        final long taskId;
         final boolean keepsKey;
         long through;
 
-        Input(TaskEntry task, boolean keepsKey, long through) {
-            this.task = task;
+        Input(long taskId, boolean keepsKey, long through) {
+            this.taskId = taskId;
             this.keepsKey = keepsKey;
             this.through = through;
         }
@@ -61,15 +62,22 @@ final class InputLabels {
         own = new OwnDoubts(control, task);
         windowSeconds = GlobalWindow.longestSeconds(task.plan());
         Graph graph = new Graph(control.state().map());
-        for (TaskEntry input : graph.tasksRead(task)) {
+        for (long id :
+                graph.tasksRead(task).stream().map(TaskEntry::taskId).distinct().toList()) {
+            Revisions input = Revisions.of(graph.map(), id).orElseThrow();
             boolean keepsKey = graph.verticesOf(task).stream()
                     .map(VertexEntry::vertex)
-                    .filter(vertex -> vertex.inputs().getFirst().from().equals(Source.task(input.name())))
+                    .filter(vertex -> vertex.inputs()
+                            .getFirst()
+                            .from()
+                            .equals(Source.task(input.newest().name())))
                     .allMatch(vertex -> vertex.spec() instanceof OperatorSpec.TaskRows rows && rows.keepsKey());
             inputs.add(new Input(
-                    input,
+                    id,
                     keepsKey,
-                    Math.max(input.start(), decided > task.start() ? decided : decided + 1 - windowSeconds)));
+                    Math.max(
+                            Objects.requireNonNull(input.first()) - 1,
+                            decided > task.start() ? decided : decided + 1 - windowSeconds)));
         }
         recalled = inputs.isEmpty() || decided == task.start();
     }
@@ -116,24 +124,26 @@ final class InputLabels {
 
     /** Stops once it has met a flaw that begins later, so that few are held at a time. */
     private void read(Input input, long nextResult, long limit) {
-        long inputDecided = control.machine().decidedThrough(FeedId.results(input.task.id()));
+        Revisions revisions = Revisions.of(control.state().map(), input.taskId).orElseThrow();
+        long inputDecided = revisions.through(control.machine()::decidedThrough);
         for (int turn = 0;
                 turn < RUNS_A_TURN
                         && input.through < limit
                         && runs.stream().noneMatch(run -> run.after >= nextResult && run.after <= input.through);
                 turn++) {
-            long first = input.task.resultAfter(input.through);
+            long first = revisions.newest().resultAfter(input.through);
+            TaskEntry maker = revisions.at(first);
             input.through = first - 1;
             if (first > Math.min(limit, inputDecided)) {
                 return;
             }
-            DecidedRun run = DecidedRun.from(control.machine(), input.task, first);
+            DecidedRun run = DecidedRun.from(control.machine(), maker, first);
             Backups backups = control.state().map().backups();
-            long last = input.task.resultThrough(Math.min(run.last(), backups.sameGapsThrough(input.task, first)));
-            flawsOf(input, run, backups.gapsIn(input.task, first), last + windowSeconds - 1)
+            long last = maker.resultThrough(Math.min(run.last(), backups.sameGapsThrough(maker, first)));
+            flawsOf(input, maker, run, backups.gapsIn(maker, first), last + windowSeconds - 1)
                     .forEach(flaw -> add(first - 1, flaw));
-            if (Upstream.isInner(input.task.name()) && run.globals().wholeFailure() == null) {
-                globalsOf(input.task, run).forEach(global -> add(first - 1, new InputFlaw("", global, last)));
+            if (Upstream.isInner(maker.name()) && run.globals().wholeFailure() == null) {
+                globalsOf(maker, run).forEach(global -> add(first - 1, new InputFlaw("", global, last)));
             }
             input.through = last;
         }
@@ -152,20 +162,20 @@ final class InputLabels {
                 .toList();
     }
 
-    private List<InputFlaw> flawsOf(Input input, DecidedRun run, List<Backups.Gap> gaps, long through) {
+    private List<InputFlaw> flawsOf(
+            Input input, TaskEntry maker, DecidedRun run, List<Backups.Gap> gaps, long through) {
         ResultHeader header = run.header();
-        boolean inner = Upstream.isInner(input.task.name());
+        boolean inner = Upstream.isInner(maker.name());
         List<InputFlaw> flaws = new ArrayList<>();
         header.gaps(gaps).forEach(gap -> flaws.add(new InputFlaw("", gap, through)));
         header.doubts().forEach(doubt -> flaws.add(new InputFlaw("", doubt, through)));
-        String failure = header.failureAt(input.task.plan(), run.first(), run.globals());
+        String failure = header.failureAt(maker.plan(), run.first(), run.globals());
         if (failure != null) {
-            String cause = inner || header.failureOfInput() != null
-                    ? failure
-                    : "task " + input.task.name() + " failed: " + failure;
+            String cause =
+                    inner || header.failureOfInput() != null ? failure : "task " + maker.name() + " failed: " + failure;
             flaws.add(new InputFlaw("", new InputFlaw.Failed(cause), through));
         }
-        for (String name : inner ? header.inexactInputs() : List.of(input.task.name())) {
+        for (String name : inner ? header.inexactInputs() : List.of(maker.name())) {
             if (run.globals().rankError() > 0 || !header.hasRankBound()) {
                 flaws.add(new InputFlaw(name, new InputFlaw.Approximate(), through));
             }

@@ -85,7 +85,7 @@ final class RecentLabels {
 
     /** Reads so many of the labels that it lacks, and says whether more are left. */
     boolean read(TaskEntry task, long newest, int most) {
-        long after = Math.max(task.start(), newest - Achieved.SPAN_SECONDS);
+        long after = Math.max(Math.max(task.start(), task.shownAfter()), newest - Achieved.SPAN_SECONDS);
         byResult.headMap(after, true).clear();
         int left = most;
         Backups backups = machine.state().map().backups();

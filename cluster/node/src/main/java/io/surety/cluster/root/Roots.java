@@ -5,11 +5,13 @@ import io.surety.api.ClusterStatus;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.TaskStop;
 import io.surety.control.controller.ControlReplica;
 import io.surety.control.history.Absences;
+import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
 import io.surety.query.manifest.Replanner;
@@ -55,7 +57,11 @@ public final class Roots implements ControlReplica.TaskRoots {
         }
         for (StreamEntry stream : map.startedStreams()) {
             streams.computeIfAbsent(stream.id(), _ -> new StreamRoots(services, control, commits))
-                    .follow(stream, map.tasksOf(stream.id()));
+                    .follow(
+                            stream,
+                            map.tasksOf(stream.id()).stream()
+                                    .filter(task -> !task.retired())
+                                    .toList());
         }
     }
 
@@ -65,7 +71,7 @@ public final class Roots implements ControlReplica.TaskRoots {
             readingLabels = Async.all(
                     control.loop(),
                     shownTasks()
-                            .map(task -> readLabels(task.id(), Achieved.SPAN_SECONDS / LABELS_A_STEP))
+                            .map(task -> readLabels(showing(task).id(), Achieved.SPAN_SECONDS / LABELS_A_STEP))
                             .toList());
         }
         return readingLabels;
@@ -90,8 +96,18 @@ public final class Roots implements ControlReplica.TaskRoots {
         streams.clear();
     }
 
-    private Stream<TaskEntry> shownTasks() {
-        return control.state().map().tasks().stream().filter(task -> !task.oneOff());
+    private Stream<Revisions> shownTasks() {
+        return Revisions.allIn(control.state().map()).stream()
+                .filter(task -> !task.newest().oneOff());
+    }
+
+    /** The revision that made a task's newest result, or else is to make its first. */
+    private TaskEntry showing(Revisions task) {
+        Long first = task.first();
+        return first == null
+                ? task.newest()
+                : task.at(
+                        Math.max(first, task.newest().resultThrough(task.through(control.machine()::decidedThrough))));
     }
 
     /** Null if a task is late for no reason that lies in its standing. */
@@ -104,7 +120,31 @@ public final class Roots implements ControlReplica.TaskRoots {
         };
     }
 
-    private ClusterStatus.TaskStatus statusOf(TaskEntry task) {
+    /** A task's newest result may be one revision's, while it waits for the next one's. */
+    private ClusterStatus.TaskStatus statusOf(Revisions task) {
+        TaskEntry showing = showing(task);
+        Long first = task.first();
+        long decided = first == null ? Long.MIN_VALUE : task.through(control.machine()::decidedThrough);
+        ClusterStatus.TaskStatus status = statusOf(task.at(decided + 1), showing, first);
+        TaskEntry next = task.newest();
+        return status.withRevisions(showing.revision(), next.id() == showing.id() ? null : comingOf(next));
+    }
+
+    private ClusterStatus.NextRevision comingOf(TaskEntry next) {
+        ClusterStatus.TaskStatus own = statusOf(next, null, next.first());
+        boolean fixed = !next.warmsUp();
+        return new ClusterStatus.NextRevision(
+                next.revision(),
+                own.state().equals("failing") ? "failing" : "warming_up",
+                own.cause(),
+                fixed ? Long.valueOf(next.shownAfter() + 1) : null,
+                fixed ? null : next.first(),
+                own.lagSeconds(),
+                own.waitingFor());
+    }
+
+    /** @param showing whose labels to sum up; null for a revision whose results nobody sees yet */
+    private ClusterStatus.TaskStatus statusOf(TaskEntry task, @Nullable TaskEntry showing, @Nullable Long first) {
         StreamEntry stream = control.state().map().stream(task.streamId()).orElseThrow();
         long clockMs = control.state().clockMs(stream, services.links().clock().nowMs());
         StreamRoots roots = streams.get(stream.id());
@@ -114,19 +154,19 @@ public final class Roots implements ControlReplica.TaskRoots {
                     task.name(),
                     stop == null ? "waiting" : "failing",
                     stop == null ? null : stop.cause(),
-                    task.first(),
+                    first,
                     null,
                     0,
                     "the clock of stream " + stream.name(),
                     null);
         }
         TaskRoot root = roots.rootOf(task);
-        long decided = root.resultsThrough();
+        long decided = showing == null ? root.resultsThrough() : Math.max(task.shownAfter(), root.resultsThrough());
         long lagSeconds = Math.max(0, control.state().dueThrough(stream, clockMs) - decided);
-        Long newest = decided > task.start() ? Long.valueOf(task.resultThrough(decided)) : null;
+        Long newest = first != null && decided >= first ? Long.valueOf(task.resultThrough(decided)) : null;
         if (stop == null && newest == null && lagSeconds == 0 && task.start() >= task.resultAfter(stream.origin())) {
             return new ClusterStatus.TaskStatus(
-                    task.name(), "warming_up", null, task.first(), null, 0, "its first whole window", null);
+                    task.name(), "warming_up", null, first, null, 0, "its first whole window", null);
         }
         boolean overdue = (task.backfills() || stream.hasCeilingAt(task.resultAfter(decided)))
                 && clockMs
@@ -137,13 +177,14 @@ public final class Roots implements ControlReplica.TaskRoots {
                 : lagSeconds > 0
                         ? root.waitingFor()
                         : "the window that ends at " + Instant.ofEpochSecond(task.resultAfter(decided)) + " to close";
-        RecentLabels.Sum recent = newest == null ? null : root.labels().upTo(task, newest);
+        RecentLabels.Sum recent =
+                newest == null || showing == null ? null : labelsOf(showing).upTo(showing, newest);
         String failure = stop != null ? stop.cause() : recent == null ? null : recent.failure();
         return new ClusterStatus.TaskStatus(
                 task.name(),
                 failure != null ? "failing" : overdue ? "delayed" : "running",
                 failure == null && overdue ? whyLate(task) : failure,
-                task.first(),
+                first,
                 newest,
                 lagSeconds,
                 waitingFor,
@@ -153,12 +194,22 @@ public final class Roots implements ControlReplica.TaskRoots {
     /** Says whether more are left. */
     private boolean readSomeLabels(long taskId) {
         TaskEntry task = control.state().map().task(taskId).orElse(null);
-        StreamRoots roots = task == null ? null : streams.get(task.streamId());
-        if (task == null || roots == null) {
+        if (task == null || task.retired() || !streams.containsKey(task.streamId())) {
             return false;
         }
-        TaskRoot root = roots.rootOf(task);
-        return root.labels().read(task, task.resultThrough(root.resultsThrough()), LABELS_A_STEP);
+        return labelsOf(task)
+                .read(
+                        task,
+                        task.resultThrough(control.machine().decidedThrough(FeedId.results(taskId))),
+                        LABELS_A_STEP);
+    }
+
+    private RecentLabels labelsOf(TaskEntry task) {
+        return task.retired()
+                ? new RecentLabels(control.machine())
+                : Objects.requireNonNull(streams.get(task.streamId()))
+                        .rootOf(task)
+                        .labels();
     }
 
     /** A backfill may decide results faster than they are read, so the steps are counted. */

@@ -77,7 +77,7 @@ final class StreamRoots {
             List<TaskEntry> tasks = users.values().stream().map(Running::task).toList();
             series.find(
                     use.window.quantilesFor(tasks),
-                    tasks.stream().mapToLong(task -> task.bounds().end()).max().orElseThrow());
+                    tasks.stream().mapToLong(TaskEntry::workEnd).max().orElseThrow());
         }
 
         private void progressed() {

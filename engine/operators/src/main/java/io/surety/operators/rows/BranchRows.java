@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one branch of a gather. Its stages follow the feed even while the guard hides their rows. */
 final class BranchRows {
-    private final Gather.Branch branch;
+
     private final int keyCount;
-    private final Pipeline pipeline;
+    private final Pipeline.FailedColumns failed;
     private final RowTable table;
     private final Growth growth;
-    private final boolean makesObjects;
+    private Gather.Branch branch;
+    private Pipeline pipeline;
+    private boolean makesObjects;
 
     private boolean started;
     private boolean open;
@@ -34,9 +36,20 @@ final class BranchRows {
         this.growth = growth;
         this.branch = branch;
         this.keyCount = keyCount;
+        this.failed = failed;
         this.pipeline = new Pipeline(branch.stages(), failed);
         this.makesObjects = pipeline.keepsRows();
         this.table = new RowTable(keyCount);
+    }
+
+    /** Starts again with another branch, whose rows are of the same shape. The next changes are those from the rows last taken. */
+    void follow(Gather.Branch other) {
+        branch = other;
+        pipeline = new Pipeline(other.stages(), failed);
+        makesObjects = pipeline.keepsRows();
+        started = false;
+        growth.expect(table.taken().unpackedBytes());
+        table.clear();
     }
 
     int feed() {

@@ -40,7 +40,6 @@ public final class RowView {
 
     private static final int SILENT_HOME_BYTES = 128;
 
-    private final QueryPlan plan;
     private final Growth growth = new Growth(this::measuredBytes);
     private final List<FeedCopy> feeds = new ArrayList<>();
     private final Map<Integer, RowChanges> failingPartitions = new TreeMap<>();
@@ -50,6 +49,8 @@ public final class RowView {
     private final JsonRows json;
     private final Map<Row, Selection> selections = new LinkedHashMap<>();
     private final String columnsJson;
+    private QueryPlan plan;
+    private QueryPlan publishedPlan;
     private Scalars ofGlobals;
     /** With the summaries' columns. */
     private Scalars scalars;
@@ -61,22 +62,40 @@ public final class RowView {
     public RowView(QueryPlan plan, HashRange share) {
 
         this.plan = plan;
+        this.publishedPlan = plan;
         Gather gather = plan.gather();
-        if (plan.keyed() != null) {
-            plan.keyed()
-                    .feeds()
-                    .forEach(feed ->
-                            feeds.add(new FeedCopy(feed.keyCount(), all -> RowKeys.within(feed, share, all), growth)));
-        }
-
-        gather.summaries()
-                .forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0, FailedColumns.GO_ON, growth)));
         rows = new BranchRows(gather.rows(), gather.keys().size(), FailedColumns.END_HERE, growth);
         json = new JsonRows(plan, growth);
         columnsJson = Json.MAPPER.writeValueAsString(
                 plan.columns().stream().map(Column::name).toList());
         ofGlobals = Globals.ofEmptyWindows(plan).at(0);
         scalars = ofGlobals;
+        openFeeds(share);
+    }
+
+    /** Goes on with the items of another revision's plan. Its first result is published as changes to the one before. */
+    public void follow(QueryPlan next, HashRange share) {
+        plan = next;
+        failingPartitions.clear();
+        silentHomes.clear();
+        openFeeds(share);
+        ofGlobals = Globals.ofEmptyWindows(plan).at(0);
+        scalars = ofGlobals;
+        rows.follow(plan.gather().rows());
+    }
+
+    private void openFeeds(HashRange share) {
+        feeds.clear();
+        if (plan.keyed() != null) {
+            plan.keyed()
+                    .feeds()
+                    .forEach(feed ->
+                            feeds.add(new FeedCopy(feed.keyCount(), all -> RowKeys.within(feed, share, all), growth)));
+        }
+        summaries.clear();
+        plan.gather()
+                .summaries()
+                .forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0, FailedColumns.GO_ON, growth)));
     }
 
     /**
@@ -169,6 +188,7 @@ public final class RowView {
 
     /** Makes the settled result, which has not failed, the one that is written. It stays so while later changes are applied. */
     public void publish() {
+        publishedPlan = plan;
         publishedSilent = List.copyOf(silentHomes.values());
         boolean summed = selections.values().stream().anyMatch(Selection::needsReplacedRows);
         RowTable.Taken taken = rows.takeChanges(summed);
@@ -188,7 +208,7 @@ public final class RowView {
     public Selection select(List<String> key, @Nullable NetChanges sum) {
         Selection selection = selections.computeIfAbsent(
                 RowKeys.prefixOf(plan.gather().keys(), key),
-                prefix -> new Selection(plan, rows, json, growth, prefix, () -> publishedSilent));
+                prefix -> new Selection(() -> publishedPlan, rows, json, growth, prefix, () -> publishedSilent));
         selection.join(sum);
         return selection;
     }

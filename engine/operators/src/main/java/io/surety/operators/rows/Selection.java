@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * holds no rows, and a result costs it a search through the changes.
  */
 public final class Selection {
-    private final QueryPlan plan;
+    private final Supplier<QueryPlan> plan;
     private final BranchRows source;
     private final JsonRows json;
     private final Growth growth;
@@ -26,7 +26,7 @@ public final class Selection {
     private int users;
 
     Selection(
-            QueryPlan plan,
+            Supplier<QueryPlan> plan,
             BranchRows source,
             JsonRows json,
             Growth growth,
@@ -70,7 +70,7 @@ public final class Selection {
                 changes = sum.take();
                 growth.borrow(takenBytes);
             }
-            json.writeChanges(changes, RowKeys.withheld(plan, withheld, silentHomes.get()), out);
+            json.writeChanges(changes, RowKeys.withheld(plan.get(), withheld, silentHomes.get()), out);
         });
     }
 

@@ -1,6 +1,8 @@
 package io.surety.query.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.query.graph.Source;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.QueryPlan;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stream the one that the plan reads, which may be derived
  * @param from the first window_end that a manifest asks for, if any. It counts only as the task is made, so none is stored.
+ * @param revision from 1. Changed SQL needs a higher one.
  */
 public record TaskDefinition(
         String name,
@@ -24,10 +27,12 @@ public record TaskDefinition(
         String stream,
         QueryPlan plan,
         Upstream upstream,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long from) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long from,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int revision) {
     public TaskDefinition {
         // Absent from definitions that were stored without it.
         upstream = Objects.requireNonNullElse(upstream, Upstream.NONE);
+        revision = Math.max(1, revision);
     }
 
     public TaskDefinition(
@@ -38,7 +43,7 @@ public record TaskDefinition(
             String stream,
             QueryPlan plan,
             Upstream upstream) {
-        this(name, sql, contract, retainMs, stream, plan, upstream, null);
+        this(name, sql, contract, retainMs, stream, plan, upstream, null, 1);
     }
 
     public TaskDefinition(String name, String sql, Contract contract, long retainMs, String stream, QueryPlan plan) {
@@ -66,19 +71,23 @@ public record TaskDefinition(
     }
 
     public TaskDefinition withTerms(Contract newContract, long newRetainMs) {
-        return new TaskDefinition(name, sql, newContract, newRetainMs, stream, plan, upstream);
+        return new TaskDefinition(name, sql, newContract, newRetainMs, stream, plan, upstream, null, revision);
     }
 
     public TaskDefinition withFrom(@Nullable Long windowEnd) {
-        return new TaskDefinition(name, sql, contract, retainMs, stream, plan, upstream, windowEnd);
+        return new TaskDefinition(name, sql, contract, retainMs, stream, plan, upstream, windowEnd, revision);
+    }
+
+    public TaskDefinition withRevision(int number) {
+        return new TaskDefinition(name, sql, contract, retainMs, stream, plan, upstream, from, number);
     }
 
     public TaskDefinition named(String other) {
-        return new TaskDefinition(other, sql, contract, retainMs, stream, plan, upstream, from);
+        return new TaskDefinition(other, sql, contract, retainMs, stream, plan, upstream, from, revision);
     }
 
     public TaskDefinition withPlan(QueryPlan other) {
-        return new TaskDefinition(name, sql, contract, retainMs, stream, other, upstream);
+        return new TaskDefinition(name, sql, contract, retainMs, stream, other, upstream, null, revision);
     }
 
     /** Whether its fallback saves CPU under overload, by letting its rows be judged against an earlier quantile. */

@@ -1,5 +1,7 @@
 package io.surety.query.plan;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * When a query's windows end, and where each starts. All arithmetic on them belongs here: ask a question, and do not
  * assume that ends are evenly spaced. Code that cannot work otherwise says so by calling {@link #evenSteps}.
@@ -78,6 +80,21 @@ public final class Schedule {
     /** For code that works only if every step, and so every window, is as long as the next. */
     public EvenSteps evenSteps() {
         return new EvenSteps(stepSeconds, offsetSeconds);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Schedule schedule && evenSteps().equals(schedule.evenSteps());
+    }
+
+    @Override
+    public int hashCode() {
+        return evenSteps().hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "every " + stepSeconds + " s" + (offsetSeconds == 0 ? "" : " with an offset of " + offsetSeconds + " s");
     }
 
     private long sinceEnd(long slide) {

@@ -2,8 +2,8 @@ package io.surety.sql.bind;
 
 import io.surety.protocol.Column;
 import io.surety.query.plan.Expression;
-import io.surety.query.plan.Gather;
 import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.ResultShape;
 import io.surety.query.plan.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,15 +24,13 @@ final class TaskCells {
 
     /** For its keys, and then its result's columns. A column that shows a key has that key's cell. */
     static List<Cell> of(QueryPlan plan) {
-        Gather.Branch rows = plan.gather().rows();
+        List<Integer> copies = ResultShape.firstCopies(plan);
         List<Cell> cells = new ArrayList<>();
         for (Column key : plan.gather().keys()) {
             cells.add(Cell.flat(cells.size(), key.type(), plan.keyPositionOf(cells.size()) < 0));
         }
         for (Column column : plan.columns()) {
-            int first = !rows.stages().isEmpty() && rows.stages().getLast() instanceof Stage.Select select
-                    ? select.columns().indexOf(select.columns().get(cells.size()))
-                    : cells.size();
+            int first = copies.get(cells.size());
             cells.add(first < cells.size() ? cells.get(first) : Cell.flat(first, column.type(), true));
         }
         return cells;

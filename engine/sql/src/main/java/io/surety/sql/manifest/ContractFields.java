@@ -27,6 +27,10 @@ public final class ContractFields {
         return from.isPresent() ? Long.valueOf(from.wholeNumber(YEAR_0, YEAR_10000)) : null;
     }
 
+    public static int revision(Entry revision) {
+        return revision.isPresent() ? (int) revision.wholeNumber(1, Integer.MAX_VALUE) : 1;
+    }
+
     public static Contract read(Entry contract) {
         contract.withFields("quality", "ceiling", "fallback", "priority");
         double rankError = rankError(contract.get("quality"));

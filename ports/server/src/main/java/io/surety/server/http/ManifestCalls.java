@@ -13,6 +13,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.server.explain.Explanation;
+import io.surety.server.explain.RevisionLines;
 import io.surety.server.request.Failures;
 import io.surety.server.webhook.Receivers;
 import io.surety.sql.ManifestCompiler;
@@ -20,7 +21,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Applies and shows the manifest. */
@@ -80,13 +80,12 @@ record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
                 StateEstimate.ofRetained(stream, copies, Durations::format).forEach(change.putArray("state")::add);
             }
         }
-        for (JsonNode change : reply.path("tasks")) {
-            for (TaskDefinition task : declared.tasks()) {
-                if (task.name().equals(change.path("name").asString())) {
-                    ((ObjectNode) change)
-                            .setAll(Json.MAPPER.<ObjectNode>valueToTree(
-                                    Explanation.of(task, declared, current, copies)));
-                }
+        for (int index = 0; index < declared.tasks().size(); index++) {
+            TaskDefinition task = declared.tasks().get(index);
+            if (reply.path("tasks").path(index) instanceof ObjectNode change) {
+                RevisionLines.of(task, applied.tasks().get(index), current, copies)
+                        .forEach(line -> change.withArrayProperty("revision").add(line));
+                change.setAll(Json.MAPPER.<ObjectNode>valueToTree(Explanation.of(task, declared, current, copies)));
             }
         }
         return reply.put("dry_run", true);
