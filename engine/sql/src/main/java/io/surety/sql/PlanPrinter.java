@@ -143,6 +143,7 @@ final class PlanPrinter {
                         ? plan.globals().get(global.index()).name()
                         : "global_" + global.index();
             case Expression.WindowEnd _ -> "window_end";
+            case Expression.LocalPart local -> local.part() + " in " + local.zone();
             case Expression.Literal literal -> literal(literal);
             case Expression.Constants(List<Long> numbers, List<String> texts, ColumnType type) ->
                 join(numbers, number -> literal(Expression.Literal.of(number, type)))
@@ -173,6 +174,7 @@ final class PlanPrinter {
             case IS_NULL -> "(%s IS NULL)";
             case NOT -> "NOT %s";
             case DECODE -> "%s";
+            case LOCAL -> "(%2$s of %1$s)";
             case ABS, FLOOR, CEIL, SORTABLE -> call.operator() + "(%s)";
             case CASE -> "IF(%s, %s, %s)";
             case COALESCE -> "COALESCE(%s, %s)";

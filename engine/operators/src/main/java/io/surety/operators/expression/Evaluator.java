@@ -28,6 +28,7 @@ public final class Evaluator {
             case Call call -> call(call);
             // IN looks its values up in the set itself.
             case Constants set -> Vector.allocate(set.type(), 0);
+            case Expression.LocalPart part -> Vector.allocate(part.type(), 0);
             case Expression.Global _, Expression.WindowEnd _ ->
                 throw new IllegalArgumentException(expression + " is not bound");
         };
@@ -43,6 +44,7 @@ public final class Evaluator {
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
                 Comparison.apply(call, first, last);
             case IN -> among(first, (Constants) call.operands().getLast());
+            case LOCAL -> local(first, (Expression.LocalPart) call.operands().getLast());
             case AND -> connect(first, last, 0);
             case OR -> connect(first, last, 1);
             case NOT -> not(first);
@@ -72,6 +74,22 @@ public final class Evaluator {
                         ? Collections.binarySearch(set.texts(), values.texts()[row])
                         : Collections.binarySearch(set.numbers(), values.numbers()[row]);
                 result.numbers()[row] = index >= 0 ? 1 : 0;
+            }
+        }
+        return result;
+    }
+
+    /** A block's readings are all of one second, so the zone is asked once for them. */
+    private Vector local(Vector times, Expression.LocalPart part) {
+        Vector result = Vector.allocate(ColumnType.BIGINT, size).inherit(times);
+        long lastSecond = Long.MIN_VALUE;
+        long value = 0;
+        for (int row = 0; row < size; row++) {
+            if (times.hasValue(row)) {
+                long second = Math.floorDiv(times.numbers()[row], 1000);
+                value = second == lastSecond ? value : part.at(second);
+                lastSecond = second;
+                result.numbers()[row] = value;
             }
         }
         return result;

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Expression.WindowEnd.class, name = "window_end"),
     @JsonSubTypes.Type(value = Expression.Literal.class, name = "literal"),
     @JsonSubTypes.Type(value = Expression.Constants.class, name = "constants"),
+    @JsonSubTypes.Type(value = Expression.LocalPart.class, name = "local_part"),
     @JsonSubTypes.Type(value = Expression.Call.class, name = "call")
 })
 public sealed interface Expression {
@@ -72,6 +73,46 @@ public sealed interface Expression {
 
     /** The second operand of IN: numbers or texts of the first one's type, in rising order, with no null. */
     record Constants(List<Long> numbers, List<String> texts, ColumnType type) implements Expression {}
+
+    /** The second operand of LOCAL. */
+    record LocalPart(Part part, Zone zone) implements Expression {
+        /** What is told of a time. */
+        public enum Part {
+            MINUTE,
+            HOUR,
+            /** From 1 for Monday to 7. */
+            ISODOW,
+            DAY,
+            MONTH,
+            YEAR,
+            /** The TIMESTAMP at which its day began. */
+            START_OF_DAY,
+            START_OF_MONTH
+        }
+
+        @Override
+        public ColumnType type() {
+            return part == Part.START_OF_DAY || part == Part.START_OF_MONTH ? ColumnType.TIMESTAMP : ColumnType.BIGINT;
+        }
+
+        public Call of(Expression time) {
+            return Call.of(Operator.LOCAL, type(), time, this);
+        }
+
+        /** Of an epoch second. */
+        public long at(long second) {
+            return switch (part) {
+                case MINUTE -> zone.timeAt(second).getMinute();
+                case HOUR -> zone.timeAt(second).getHour();
+                case ISODOW -> zone.timeAt(second).getDayOfWeek().getValue();
+                case DAY -> zone.timeAt(second).getDayOfMonth();
+                case MONTH -> zone.timeAt(second).getMonthValue();
+                case YEAR -> zone.timeAt(second).getYear();
+                case START_OF_DAY -> new LocalCalendar(zone, LocalCalendar.Unit.DAY).startThrough(second) * 1000;
+                case START_OF_MONTH -> new LocalCalendar(zone, LocalCalendar.Unit.MONTH).startThrough(second) * 1000;
+            };
+        }
+    }
 
     /** An operator applied to operands whose types it accepts. */
     record Call(Operator operator, List<Expression> operands, ColumnType type) implements Expression {

@@ -43,6 +43,8 @@ public enum Operator {
     DECODE,
     /** From a DOUBLE to a BIGINT that sorts as it does, or back. */
     SORTABLE,
+    /** What the second operand, an {@link Expression.LocalPart}, asks of a TIMESTAMP. */
+    LOCAL,
     /** Between numeric types, rounding half away from zero. */
     CAST
 }

@@ -102,6 +102,10 @@ final class ExpressionBinder {
 
     private Expression function(SqlCall call) {
         String name = call.getOperator().getName().toUpperCase(Locale.ROOT);
+        if (call.getOperator().equals(TimeZones.EXTRACT)) {
+            call.getOperandList().subList(1, call.operandCount()).forEach(consumed::node);
+            return TimeZones.partOf(call).of(Terms.cast(operand(call, 0), ColumnType.TIMESTAMP));
+        }
         if (name.equals("ABS")) {
             Expression value = operand(call, 0);
             return Call.of(Operator.ABS, Terms.numeric(value.type()), value);

@@ -71,13 +71,27 @@ final class Grouping {
     private List<? extends Expression> columnsOf(Expression key, SqlNode place) {
         Origin origin = input.frame().origin();
         Cell cell = overReadings || input.source() instanceof Source.Rows ? origin.cellOf(key) : null;
-        if (overReadings && !(cell == null ? isMadeOfKeys(key, origin) : cell.groupable())) {
+        if (overReadings && !(cell == null ? isMadeOfKeys(key, origin) || isOfLocalTime(key) : cell.groupable())) {
             throw new Refusal(
                     place,
                     "readings can be grouped only by window_end and the stream's key columns"
                             + (origin instanceof Origin.Ingested ? "" : ", or the columns of a table or a task"));
         }
         return cell == null ? List.of(key) : cell.inputs();
+    }
+
+    /** Such as the hour, or a tariff that follows from it. A window has few of those. */
+    private boolean isOfLocalTime(Expression key) {
+        Expression time = Windows.timeOf(input.frame());
+        Expression rest = key.rewrite(part -> part instanceof Call call
+                        && call.operator() == Operator.LOCAL
+                        && call.operands().getFirst().equals(time)
+                ? Expression.Literal.of(0, part.type())
+                : part);
+        return !rest.readsInput()
+                && !key.readsSlide()
+                && !key.canFail()
+                && !key.type().equals(ColumnType.DOUBLE);
     }
 
     /** Such as a column that a LEFT JOIN's further condition makes null. */

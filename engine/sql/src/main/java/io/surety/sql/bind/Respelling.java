@@ -39,16 +39,25 @@ final class Respelling extends SqlShuttle {
     /** By the place of a table's name, the time of its FOR SYSTEM_TIME, in which the validator would know no column. */
     final Map<SqlParserPos, SqlNode> periods = new HashMap<>();
 
+    private final TimeZones zones;
+
+    Respelling(TimeZones zones) {
+        this.zones = zones;
+    }
+
     @Override
     public @Nullable SqlNode visit(SqlCall call) {
         if (call instanceof SqlSnapshot snapshot && snapshot.getTableRef() instanceof SqlIdentifier table) {
             periods.put(table.getParserPosition(), snapshot.getPeriod());
             return table;
         }
+        if (call.getOperator().getName().equalsIgnoreCase(TimeZones.EXTRACT.getName())) {
+            throw new Refusal(call, "write EXTRACT(part FROM time)");
+        }
         if (call.getOperator().getName().equalsIgnoreCase(PERCENTILE.getName())) {
             throw new Refusal(call, PERCENTILE_FORM);
         }
-        SqlNode node = super.visit(call);
+        SqlNode node = super.visit(zones.respell(call));
         if (node instanceof SqlSelect select && select.getFrom() instanceof SqlJoin join) {
             qualifyShared(select, join);
         }

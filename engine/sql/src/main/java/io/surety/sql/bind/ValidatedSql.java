@@ -65,7 +65,7 @@ final class ValidatedSql {
             .withTypeCoercionEnabled(false);
     private static final SqlOperatorTable OPERATORS = SqlOperatorTables.chain(
             new StandardOperators(),
-            SqlOperatorTables.of(Respelling.PERCENTILE),
+            SqlOperatorTables.of(Respelling.PERCENTILE, TimeZones.EXTRACT),
             SqlOperatorTables.of(Stream.concat(AggregateCall.KINDS.stream(), Stream.of("MEDIAN"))
                     .filter(name -> SqlStdOperatorTable.instance().getOperatorList().stream()
                             .noneMatch(standard -> standard.getName().equals(name)))
@@ -75,10 +75,12 @@ final class ValidatedSql {
 
     private final SqlValidator validator;
     private final SqlNode root;
-    private final Respelling respelling = new Respelling();
+    private final Respelling respelling;
 
     ValidatedSql(String sql, Catalog catalog) {
-        SqlNode parsed = Objects.requireNonNull(parse(sql).accept(respelling));
+        TimeZones zones = new TimeZones(sql, PARSER);
+        respelling = new Respelling(zones);
+        SqlNode parsed = Objects.requireNonNull(parse(zones.text()).accept(respelling));
         RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
         CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
         List<String> streams =
