@@ -6,11 +6,11 @@ import io.surety.mesh.Method;
 import io.surety.platform.Clock;
 import io.surety.platform.Network;
 import io.surety.protocol.HoldUp;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The slides with readings that are known to be held up on their way to a partition. Any loop may call, since its own may be the hold-up. */
 public final class AwaitedSlides {
@@ -61,7 +61,7 @@ public final class AwaitedSlides {
 
     /** Slides, each until a time on the monotonic clock. */
     private final class Waits {
-        private final NavigableMap<Long, Long> untilMs = new TreeMap<>();
+        private final NavigableMap<Long, Long> untilMs = new ConcurrentSkipListMap<>();
 
         void add(List<Long> slides, long forMs) {
             long nowMs = clock.monotonicMs();
@@ -78,16 +78,17 @@ public final class AwaitedSlides {
         }
 
         void passOnAfter(long slide) {
-            while (!untilMs.isEmpty() && untilMs.firstKey() <= slide) {
-                untilMs.merge(slide + 1, untilMs.pollFirstEntry().getValue(), Math::max);
-            }
+            untilMs.headMap(slide, true).forEach((closed, endMs) -> {
+                untilMs.merge(slide + 1, endMs, Math::max);
+                untilMs.remove(closed, endMs);
+            });
         }
     }
 
     /** A sender that is behind with one slide may be behind with later ones, which it has yet to name. */
     private final class Sender {
         final Waits waits = new Waits();
-        long passed = Long.MIN_VALUE;
+        volatile long passed = Long.MIN_VALUE;
 
         /** Not at once when it has caught up, since an older notice may still be on its way. */
         long forgetAtMs = Long.MIN_VALUE;
@@ -97,26 +98,29 @@ public final class AwaitedSlides {
     private final Waits named = new Waits();
     private final Waits expected = new Waits();
     private final Waits unread = new Waits();
-    private final Map<Long, Sender> senders = new HashMap<>();
-    private long closedThrough = Long.MIN_VALUE;
-    private long fullUntilMs = Long.MIN_VALUE;
-    private Runnable onPassed = () -> {};
+    private final Map<Long, Sender> senders = new ConcurrentHashMap<>();
+    private volatile long closedThrough = Long.MIN_VALUE;
+    private volatile long fullUntilMs = Long.MIN_VALUE;
+    private volatile Runnable onPassed = () -> {};
 
     AwaitedSlides(Clock clock) {
         this.clock = clock;
     }
 
-    public synchronized void add(Notice notice) {
+    public void add(Notice notice) {
         long forMs = NOTICE_LASTS_MS + notice.extraMs;
         if (notice.holdUp == HoldUp.UNTOLD.id()
                 || (senders.size() >= MOST_HOLD_UPS && !senders.containsKey(notice.holdUp))) {
             (notice.certain ? named : expected).add(notice.slides, forMs);
             return;
         }
-        Sender sender = senders.computeIfAbsent(notice.holdUp, _ -> new Sender());
+        Sender sender = senders.compute(notice.holdUp, (_, known) -> {
+            Sender heard = known == null ? new Sender() : known;
+            heard.forgetAtMs = Math.max(heard.forgetAtMs, clock.monotonicMs() + forMs);
+            return heard;
+        });
         sender.waits.add(
                 notice.slides.stream().filter(slide -> slide > closedThrough).toList(), forMs);
-        sender.forgetAtMs = Math.max(sender.forgetAtMs, clock.monotonicMs() + forMs);
         if (notice.passed > sender.passed) {
             boolean keptOpen = sender.passed <= closedThrough && sender.waits.hasAnyThrough(closedThrough + 1);
             sender.passed = notice.passed;
@@ -127,33 +131,34 @@ public final class AwaitedSlides {
     }
 
     /** The task runs on any loop, when a sender has passed the oldest open slide. */
-    synchronized void follow(Runnable task) {
+    void follow(Runnable task) {
         onPassed = task;
     }
 
-    synchronized void closedThrough(long slide) {
+    void closedThrough(long slide) {
         closedThrough = slide;
         long nowMs = clock.monotonicMs();
-        senders.values().removeIf(sender -> sender.forgetAtMs <= nowMs);
+        senders.keySet()
+                .forEach(id -> senders.computeIfPresent(id, (_, sender) -> sender.forgetAtMs <= nowMs ? null : sender));
         senders.values().forEach(sender -> sender.waits.passOnAfter(slide));
     }
 
     /** A notice about a slide may be lying unread, so the lack of one shows nothing. */
-    synchronized void noteUnread(long slide) {
+    void noteUnread(long slide) {
         unread.add(List.of(slide), UNREAD_LASTS_MS);
     }
 
-    synchronized boolean mayBeUnread(long slide) {
+    boolean mayBeUnread(long slide) {
         return unread.has(slide);
     }
 
     /** Only a close can make room, so senders that are turned away for want of it must not prevent every one. */
-    synchronized void noteFull() {
+    void noteFull() {
         fullUntilMs = clock.monotonicMs() + NOTICE_LASTS_MS;
     }
 
     /** @param takesBacklog whether the slide also waits for readings that were offered once it was due */
-    synchronized boolean contains(long slide, boolean takesBacklog) {
+    boolean contains(long slide, boolean takesBacklog) {
         return named.has(slide)
                 || (named.has(ANY) && clock.monotonicMs() >= fullUntilMs)
                 || senders.values().stream()
@@ -161,7 +166,7 @@ public final class AwaitedSlides {
                                 sender -> (takesBacklog || slide > sender.passed) && sender.waits.hasAnyThrough(slide));
     }
 
-    synchronized boolean expects(long slide) {
+    boolean expects(long slide) {
         return expected.has(slide);
     }
 }
