@@ -37,7 +37,7 @@ final class Copying {
     static final Method<Rest, byte[]> REST =
             new Method<>("feed.copy-rest", Network.Lane.BULK, Codec.json(Rest.class), Codec.BYTES);
 
-    private static final int SPAN_BYTES = 1 << 20;
+    static final int SPAN_BYTES = 1 << 20;
     private static final int PIECE_BYTES = 4 << 20;
 
     private Copying() {}
@@ -66,9 +66,14 @@ final class Copying {
 
     /** At least one whole slide, from the first of the nodes that has it. */
     static CompletableFuture<Span> fetch(Links links, List<String> nodes, First request) {
+        return fetchInTurn(links, links.rpc().nearestFirst(nodes), request);
+    }
+
+    /** The same, in the order given. */
+    static CompletableFuture<Span> fetchInTurn(Links links, List<String> nodes, First request) {
         return Async.then(
                 links.platform().mainLoop(),
-                links.rpc().askAny(nodes, FeedReader.PATIENCE_FOR_NEW_MS, FIRST, request),
+                links.rpc().askInTurn(nodes, FeedReader.PATIENCE_FOR_NEW_MS, FIRST, request),
                 answer -> {
                     Start start = answer.value();
                     if (start.valueBytes == 0) {

@@ -28,6 +28,7 @@ public final class Feed {
     private static final long MAX_COMPARE_PATIENCE_MS = 60_000;
     private static final int MAX_READ_BYTES = 256 << 10;
     private static final int MAX_WHOLE_VALUE_BYTES = Network.MAX_MESSAGE_BYTES / 4;
+    private static final long SHORT_HOLE_SLIDES = 16;
     private static final int SCRUB_BYTES = 128 << 10;
 
     /** A feed is scrubbed at every visit once it is so many times that large, and a smaller one in proportion. */
@@ -74,6 +75,7 @@ public final class Feed {
     private long lossesWhenSecured;
     private long scrubDueBytes;
     private boolean repairing;
+    private @Nullable Refill refill;
     private boolean growing = true;
     private boolean deleted;
 
@@ -356,25 +358,48 @@ public final class Feed {
         long through = Math.min(log().holeEnd(after), dueThrough());
         if (through > after) {
             repairing = true;
-            Async.when(upkeep, store.reader().copy(id, List.of(), after, through, false), this::fill, refusal -> {
+            Async.when(upkeep, copy(after, through), _ -> repaired(), refusal -> {
                 repairing = false;
+                refill = null;
                 loss.unfilled(after);
                 LOG.debug("no peer could supply {} after slide {}: {}", id, after, refusal.detail());
             });
         }
     }
 
+    /** Whether a long hole is being filled. Its owner is told when that stops, however it does. */
+    public boolean isRefilling() {
+        return refill != null && refill.hasBegun();
+    }
+
+    private CompletableFuture<Boolean> copy(long after, long through) {
+        if (through - after > SHORT_HOLE_SLIDES) {
+            refill = new Refill(this, store, after, through);
+            return refill.start();
+        }
+        return Async.map(upkeep, store.reader().copy(id, List.of(), after, through), span -> {
+            fill(span);
+            return true;
+        });
+    }
+
     /** Its peers supply a task's rows meanwhile. */
-    private boolean lacksRoomToCopy() {
+    boolean lacksRoomToCopy() {
         return (id.kind() == FeedId.Kind.VERTEX || id.kind() == FeedId.Kind.ROWS)
                 && !DiskRation.canSpare(store.disk(), 0);
     }
 
-    private void fill(Span copy) {
-        repairing = false;
+    void fill(Span copy) {
         if (!deleted) {
             secured = null;
             append(copy);
+        }
+    }
+
+    private void repaired() {
+        repairing = false;
+        refill = null;
+        if (!deleted) {
             owner.repaired();
             repair();
         }

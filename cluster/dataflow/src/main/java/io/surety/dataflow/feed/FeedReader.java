@@ -1,17 +1,16 @@
 package io.surety.dataflow.feed;
 
-import io.surety.dataflow.load.BackgroundPace;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Links;
 import io.surety.mesh.Method;
-import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.storage.Span;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -35,18 +34,10 @@ public final class FeedReader {
     static final Method<Request, Boolean> LOADED =
             new Method<>("feed.loaded", Network.Lane.URGENT, REQUEST, Codec.BOOLEAN);
 
-    /** A node asks for one piece of history this often, over all its feeds, which leaves the network to live traffic. */
-    private static final long COPY_SPACING_MS = 8;
-
-    private static final long SHORT_HOLE_SLIDES = 16;
-
-    private final AtomicLong lastCopyTurnMs = new AtomicLong(Long.MIN_VALUE);
     private final Links links;
     private final FeedDirectory directory;
-    private final BackgroundPace pace;
 
-    FeedReader(Links links, FeedDirectory directory, BackgroundPace pace) {
-        this.pace = pace;
+    FeedReader(Links links, FeedDirectory directory) {
         this.links = links;
         this.directory = directory;
     }
@@ -90,33 +81,26 @@ public final class FeedReader {
                         new Copying.First(new Request(feed, span.after(), span.after() + 1), true)));
     }
 
-    /**
-     * History from another node, for filling a hole here. During a move, the extra host may have the only copy. The
-     * sender paces a long copy, and so does this node if nothing relies on its replica yet.
-     *
-     * @param awaited whether commits may be waiting for it
-     */
-    CompletableFuture<Span> copy(FeedId feed, List<String> otherHosts, long after, long through, boolean awaited) {
-        // The first replica leads and is read first, so it is the last to be asked.
-        List<String> others = Stream.of(directory.replicas(feed).reversed(), directory.hosts(feed), otherHosts)
+    /** History that commits may be waiting for, or a few slides. It comes at once. */
+    CompletableFuture<Span> copy(FeedId feed, List<String> otherHosts, long after, long through) {
+        return Copying.fetch(
+                links, sourcesOf(feed, otherHosts), new Copying.First(new Request(feed, after, through), true));
+    }
+
+    /** A piece of a long hole, which its sender paces. Each number begins at another sender. */
+    CompletableFuture<Span> copyAtPace(FeedId feed, long after, long through, int number) {
+        List<String> sources = links.rpc().nearestFirst(sourcesOf(feed, List.of()));
+        Collections.rotate(sources, number);
+        sources.sort(Comparator.comparing(node -> !links.peers().reachable(node)));
+        return Copying.fetchInTurn(links, sources, new Copying.First(new Request(feed, after, through), false));
+    }
+
+    /** During a move, the extra host may have the only copy. */
+    private List<String> sourcesOf(FeedId feed, List<String> otherHosts) {
+        return Stream.of(directory.replicas(feed).reversed(), directory.hosts(feed), otherHosts)
                 .flatMap(List::stream)
                 .distinct()
                 .filter(node -> !node.equals(links.self()))
                 .toList();
-        Loop loop = links.platform().mainLoop();
-        boolean brief = through - after <= SHORT_HOLE_SLIDES;
-        var first = new Copying.First(new Request(feed, after, through), awaited || brief);
-        CompletableFuture<Span> copy = Async.then(
-                loop, Async.delay(loop, brief ? 0 : takeCopyTurn()), _ -> Copying.fetch(links, others, first));
-        if (first.awaited() || directory.replicas(feed).contains(links.self())) {
-            return copy;
-        }
-        return Async.then(loop, copy, span -> Async.after(loop, pace.restAfterCopying(Copying.bytesIn(span)), span));
-    }
-
-    /** How long to wait for a turn. Each feed has one copy under way at most, which bounds the wait. */
-    private long takeCopyTurn() {
-        long nowMs = links.platform().clock().monotonicMs();
-        return lastCopyTurnMs.updateAndGet(lastMs -> Math.max(nowMs, lastMs + COPY_SPACING_MS)) - nowMs;
     }
 }

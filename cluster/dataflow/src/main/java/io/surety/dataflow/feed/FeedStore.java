@@ -40,6 +40,7 @@ public final class FeedStore {
     private final FeedDirectory directory;
     private final SegmentLimits limits;
     private final FeedReader reader;
+    private final CopyWindow window;
     private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
     private final Set<String> awaitingMaintenance = ConcurrentHashMap.newKeySet();
     private final Turns maintaining = new Turns();
@@ -51,7 +52,9 @@ public final class FeedStore {
         this.links = links;
         this.platform = links.platform();
         this.directory = directory;
-        this.reader = new FeedReader(links, directory, pace);
+        this.reader = new FeedReader(links, directory);
+        this.window = new CopyWindow(
+                platform.mainLoop(), platform.clock(), pace, platform.heap().limitBytes());
         links.rpc().serve(FeedReader.READ, request -> read(request));
         links.rpc().serve(Copying.FIRST, this::copyFirst);
         links.rpc().serve(Copying.REST, this::copyRest);
@@ -123,6 +126,16 @@ public final class FeedStore {
         return directory.sharedThrough(id);
     }
 
+    CopyWindow window() {
+        return window;
+    }
+
+    /** Writes a piece of history. Only a copy that nothing relies on yet rests afterwards. */
+    long restAfterWriting(FeedId id, long bytes, Runnable write) {
+        long nanos = platform.cpu().timeNanos(write, false);
+        return directory.replicas(id).contains(links.self()) ? 0 : pace.restAfterCopying(bytes, nanos);
+    }
+
     Loss lossOf(FeedId id, Loop loop) {
         return new Loss(links, directory, id, loop);
     }
@@ -163,33 +176,37 @@ public final class FeedStore {
             return Async.unavailable(links.self() + " has no time to spare for copies");
         }
         FeedReader.Request slides = first.slides();
-        return paced(
-                onFeed(
-                        slides.feed(),
-                        feed -> loopForCopy(feed, first.awaited()),
-                        feed -> feed.whenPast(slides.after(), _ -> Copying.first(feed.log(), slides))),
+        return supply(
+                slides.feed(),
+                slides.after(),
                 first.awaited(),
+                log -> Copying.first(log, slides),
                 start -> Copying.bytesIn(start.span()));
     }
 
     private CompletableFuture<byte[]> copyRest(Copying.Rest rest) {
-        return paced(
-                onFeed(
-                        rest.feed(),
-                        feed -> loopForCopy(feed, rest.awaited()),
-                        feed -> feed.whenPast(rest.slide() - 1, _ -> Copying.rest(feed.log(), rest))),
-                rest.awaited(),
-                piece -> piece.length);
+        return supply(
+                rest.feed(), rest.slide() - 1, rest.awaited(), log -> Copying.rest(log, rest), piece -> piece.length);
     }
 
-    private <T> CompletableFuture<T> paced(CompletableFuture<T> reply, boolean awaited, ToLongFunction<T> bytes) {
+    /** Reads history for a peer, and unless that is awaited, rests before it answers. */
+    private <T> CompletableFuture<T> supply(
+            FeedId id, long after, boolean awaited, Function<SlideLog, T> read, ToLongFunction<T> bytes) {
+        List<T> piece = new ArrayList<>();
+        CompletableFuture<Long> nanos = onFeed(
+                id,
+                feed -> loopForCopy(feed, awaited),
+                feed -> feed.whenPast(
+                        after, _ -> platform.cpu().timeNanos(() -> piece.add(read.apply(feed.log())), false)));
+        if (awaited) {
+            return nanos.thenApply(_ -> piece.getLast());
+        }
         Loop loop = platform.mainLoop();
-        return awaited
-                ? reply
-                : Async.then(
-                        loop,
-                        reply,
-                        value -> Async.after(loop, pace.restAfterCopying(bytes.applyAsLong(value)), value));
+        return Async.then(
+                loop,
+                nanos,
+                took -> Async.after(
+                        loop, pace.restAfterCopying(bytes.applyAsLong(piece.getLast()), took), piece.getLast()));
     }
 
     /** Commits may wait for blocks. A derived feed's own loop may be held up for as long as an overload lasts. */

@@ -163,7 +163,7 @@ final class Skip {
         copying = true;
         Async.when(
                 loop,
-                reader.copy(feed.id(), peers, position, Math.min(feed.log().holeEnd(position), through), true),
+                reader.copy(feed.id(), peers, position, Math.min(feed.log().holeEnd(position), through)),
                 span -> {
                     copying = false;
                     if (!feed.isDeleted()) {

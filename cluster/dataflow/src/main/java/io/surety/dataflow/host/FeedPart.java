@@ -40,6 +40,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     private long lastSafe = Long.MIN_VALUE;
     private boolean caughtUp;
     private boolean restoring;
+    private boolean metHole;
 
     /** The only replica that computed in an overload, until this one has loaded again or that one has failed. */
     private @Nullable String soleSource;
@@ -248,6 +249,11 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
             host.restartAt(position());
             return false;
         }
+        if (metHole && partition.isRefilling()) {
+            // It would load its window again for each piece that came.
+            return false;
+        }
+        metHole = false;
         if (peersAreAhead()
                 && (keysMayBeRecycled()
                         || host.edges().filter(Edges::areBelowAFloor).isPresent())) {
@@ -269,6 +275,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     /** A hole above the floor is being repaired, and the repair wakes this again. */
     @Override
     public void metHole() {
+        metHole = true;
         if (peersAreAhead()) {
             restart();
         } else if (olderBlocks().isPresent()) {

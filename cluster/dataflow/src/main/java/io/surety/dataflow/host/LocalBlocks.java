@@ -16,6 +16,11 @@ public interface LocalBlocks {
         return false;
     }
 
+    /** Whether a long hole in its blocks is being filled. Operators are woken when that stops. */
+    default boolean isRefilling() {
+        return false;
+    }
+
     /** Key ids in blocks up to this slide may have been given to other keys. */
     long floor();
 

@@ -22,13 +22,20 @@ public final class BackgroundPace {
     /** Results that stay slow for this long with no background work are slow for another reason. */
     private static final long LONGEST_STOP_MS = 30_000;
 
-    /** Reading or writing, checking, and the network. Most of it is the kernel's, so it cannot be timed here. */
-    private static final double COPY_MS_PER_BYTE = 12.0 / (1 << 20);
+    /** What copying costs in all, over the reading or writing that is timed. The rest is the network's: see journal/rebuilding-fast.md. */
+    private static final double COPY_COST_OVER_TIMED = 3;
+
+    /** Copies too small to say what a byte costs. */
+    private static final long LEAST_TIMED_BYTES = 256 << 10;
 
     /** No step begins from just before a close until its results are usually out. */
     private static final long QUIET_BEFORE_MS = 80;
 
     private static final long QUIET_MS = 380;
+
+    /** A piece of history is done with sooner than other steps, so on an idle node copies stop only this long each side of a close. */
+    private static final long LEAST_COPY_QUIET_MS = 50;
+
     /** A step that cannot be sliced begins within this long after that, so that it is over by the next close. */
     private static final long LULL_MS = 250;
 
@@ -36,6 +43,7 @@ public final class BackgroundPace {
     private static final long PREPARE_AFTER_MS = 150;
 
     private static final long SLIDE_MS = 1_000;
+    private static final double MIB = 1 << 20;
 
     /** Brief reads of the past need no rest while they use less of one core than this, since somebody is waiting. */
     private static final double BRIEF_SHARE = 0.1;
@@ -55,6 +63,7 @@ public final class BackgroundPace {
     private volatile long closeAtMs = Long.MIN_VALUE;
     private volatile double idleShare = 1;
     private volatile double ownShare;
+    private final AtomicLong copyNanosPerMiB = new AtomicLong(4_000_000);
     private boolean ceilingNear;
     private double lastShare = MOST_BUSY - liveShare;
 
@@ -135,18 +144,34 @@ public final class BackgroundPace {
         return 0;
     }
 
-    /** How long to rest after sending or receiving so much history. */
+    /** How long to rest after sending or receiving a piece of history, which took so long to read or write. */
+    public long restAfterCopying(long bytes, long timedNanos) {
+        double costMs = COPY_COST_OVER_TIMED * (double) timedNanos / 1e6;
+        if (bytes >= LEAST_TIMED_BYTES) {
+            long price = Math.round(costMs * 1e6 * MIB / (double) bytes);
+            copyNanosPerMiB.updateAndGet(old -> (7 * old + price) / 8);
+        }
+        computedMs.add(costMs);
+        charge(costMs);
+        return outsideQuietForCopies(backlogMs());
+    }
+
+    /** The same for bytes that were not timed, at the price of those that were. */
     public long restAfterCopying(long bytes) {
-        return restAfter(COPY_MS_PER_BYTE * (double) bytes);
+        return restAfter((double) copyNanosPerMiB.get() / 1e6 * (double) bytes / MIB);
     }
 
     /** How long to rest after a step of which only the duration is known. */
     public long restAfter(double workMs) {
+        charge(workMs);
+        return outsideQuiet(backlogMs());
+    }
+
+    private void charge(double workMs) {
         long nowMs = clock.monotonicMs();
         long beganAtUs = nowMs * 1000 - Math.round(workMs * 1000);
         long priceUs = Math.round(workMs * 1000 / (share() * cores));
         paidUpAtUs.updateAndGet(atUs -> Math.max(atUs, beganAtUs) + priceUs);
-        return outsideQuiet(backlogMs());
     }
 
     /** Whether a long step that began now would be least in the way of results. */
@@ -171,12 +196,24 @@ public final class BackgroundPace {
 
     /** Lengthens a rest that would end while results are being made. */
     public long outsideQuiet(long restMs) {
+        return outside(QUIET_BEFORE_MS, QUIET_MS, restMs);
+    }
+
+    /** The same for a piece of history. The quiet lasts as long as a second's live work would take if it all followed the close. */
+    public long outsideQuietForCopies(long restMs) {
+        long quietMs = 2 * LEAST_COPY_QUIET_MS + Math.round(liveShare * SLIDE_MS);
+        return quietMs >= QUIET_MS || isStopped()
+                ? outsideQuiet(restMs)
+                : outside(LEAST_COPY_QUIET_MS, quietMs, restMs);
+    }
+
+    private long outside(long beforeCloseMs, long quietMs, long restMs) {
         long closeMs = closeAtMs;
         if (closeMs == Long.MIN_VALUE) {
             return restMs;
         }
-        long intoQuietMs = Math.floorMod(clock.monotonicMs() + restMs - closeMs + QUIET_BEFORE_MS, SLIDE_MS);
-        return restMs + Math.max(0, QUIET_MS - intoQuietMs);
+        long intoQuietMs = Math.floorMod(clock.monotonicMs() + restMs - closeMs + beforeCloseMs, SLIDE_MS);
+        return restMs + Math.max(0, quietMs - intoQuietMs);
     }
 
     /** Whether a ceiling is near, so that even a job that must otherwise gain on live work should hold back. */

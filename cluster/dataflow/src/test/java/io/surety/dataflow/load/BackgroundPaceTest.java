@@ -102,7 +102,7 @@ class BackgroundPaceTest {
     void copiesAndComputingShareTheAllowance() {
         long computingMs = pace.restAfterComputing(60);
         assertThat(computingMs).isPositive();
-        assertThat(pace.restAfterCopying(5 << 20)).isGreaterThan(2 * computingMs);
+        assertThat(pace.restAfterCopying(5 << 20, 20_000_000)).isGreaterThan(2 * computingMs);
     }
 
     private double coresTaken(double liveCores, int jobs, int seconds) {

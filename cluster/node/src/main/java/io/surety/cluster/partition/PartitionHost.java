@@ -110,7 +110,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         this.operators = new PartitionOperators(
                 services,
                 loop,
-                new LocalPartition(partition, stream.originOf(entry)),
+                new LocalPartition(partition, blocks, stream.originOf(entry)),
                 new ValueIndexes(links.platform().disk(), blocks.sideFile("index")));
         this.headStart = new HeadStart(loop, context, partition, counter);
         this.handover = new Handover(services, loop, stream, entry, partition);
