@@ -130,7 +130,7 @@ class RebuildPlanTest {
 
         survey(draft, lost, _ -> large);
         List<String> filling = placements(draft).stream()
-                .flatMap(placed -> placed.learners().stream())
+                .flatMap(placed -> placed.filling().stream())
                 .toList();
         survey(draft, lost, node -> new NodeLoad.Replica(large.weight(), !filling.contains(node), List.of()));
         assertThat(placements(draft))
@@ -139,7 +139,7 @@ class RebuildPlanTest {
         for (int round = 0; round < 40; round++) {
             survey(draft, lost, _ -> large);
             assertThat(placements(draft))
-                    .filteredOn(placed -> !placed.learners().isEmpty())
+                    .filteredOn(placed -> !placed.filling().isEmpty())
                     .hasSizeLessThan(2);
         }
         assertThat(placements(draft)).allMatch(placed -> Collections.disjoint(placed.replicas(), lost));

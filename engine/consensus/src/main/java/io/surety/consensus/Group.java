@@ -39,6 +39,12 @@ public interface Group<R> {
         steer(voters, List.of(), preferredLeader);
     }
 
+    /**
+     * A replica that is not fit to lead, as while it lacks history, still votes. It stands only where its log keeps the others
+     * from winning, and then hands over to the first of them that has that log.
+     */
+    void setFitToLead(boolean fit);
+
     /** Stops this replica and deletes what it stored. */
     void delete();
 }

@@ -70,5 +70,8 @@ final class FakeGroup implements Group<Object> {
     public void steer(List<String> voters, List<String> learners, String preferredLeader) {}
 
     @Override
+    public void setFitToLead(boolean fit) {}
+
+    @Override
     public void delete() {}
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** Carries messages between machines. A cut also loses the messages that are on their way. */
@@ -42,6 +43,7 @@ public final class SimulatedNetwork {
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
     private long maxOpeningUs;
     private BiConsumer<String, byte[]> eavesdropper = (_, _) -> {};
+    private Predicate<byte[]> lost = _ -> false;
 
     SimulatedNetwork(EventQueue events, RandomGenerator random, Map<String, SimulatedMachine> machines) {
         this.events = events;
@@ -61,6 +63,11 @@ public final class SimulatedNetwork {
     /** The listener sees every message that is sent from now on, with the address that it is for. */
     public void eavesdrop(BiConsumer<String, byte[]> listener) {
         eavesdropper = listener;
+    }
+
+    /** From now on loses the messages that pass a test, in place of those that passed the last one. */
+    public void lose(Predicate<byte[]> which) {
+        lost = which;
     }
 
     /** Hands a machine a message that no other has sent. */
@@ -109,7 +116,7 @@ public final class SimulatedNetwork {
         events.trace(Arrays.hashCode(message));
         SimulatedMachine receiver = machines.get(address);
         Link link = link(sender.address(), address);
-        if (receiver == null || link.cut || isOpening(link) || happens(conditions.loss())) {
+        if (receiver == null || link.cut || lost.test(message) || isOpening(link) || happens(conditions.loss())) {
             return;
         }
         long queuedUs = queuedUs(sender.address(), message.length);

@@ -1,6 +1,8 @@
 package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.consensus.GroupStatus;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,8 +32,16 @@ public record Placement(
      * One replica on its way to another node.
      *
      * @param retiring whether {@code to} has taken its place among the replicas, and {@code from} is leaving the group
+     * @param seated whether {@code to} is to have the vote of {@code from} already, while it fills. It is no replica until it
+     *     is whole, so nothing reads it, and no mark or margin counts its history.
      */
-    public record Move(String from, String to, boolean retiring) {
+    public record Move(
+            String from,
+            String to,
+            boolean retiring,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean seated) {
         /** The node that hosts the part without being one of its replicas. */
         public String extra() {
             return retiring ? from : to;
@@ -74,8 +84,14 @@ public record Placement(
 
     /** The new copy computes unless the one that it replaces does not. */
     public Placement startMove(String from, String to) {
-        return new Placement(founders, replicas, new Move(from, to, false), storing)
+        return new Placement(founders, replicas, new Move(from, to, false, false), storing)
                 .withRole(to, !storing.contains(from));
+    }
+
+    /** Lets the copy that is filling vote as soon as it follows the log. */
+    public Placement seat() {
+        Move filling = Objects.requireNonNull(move);
+        return new Placement(founders, replicas, new Move(filling.from, filling.to, false, true), storing);
     }
 
     /** Has {@code to} take the place of {@code from}, which keeps its copy for now. */
@@ -89,7 +105,7 @@ public record Placement(
                         .map(node -> node.equals(from) ? to : node)
                         .filter(node -> !node.equals(NOWHERE))
                         .toList(),
-                new Move(from, to, true),
+                new Move(from, to, true, false),
                 storing);
     }
 
@@ -129,9 +145,19 @@ public record Placement(
         return move != null && move.extra().equals(node);
     }
 
-    /** The node that follows its consensus group without a vote, if one is filling. The replicas vote. */
-    public List<String> learners() {
+    /** The node that is filling a new copy, if there is one. */
+    public List<String> filling() {
         return move == null || move.retiring ? List.of() : List.of(move.to);
+    }
+
+    /** The node that follows its consensus group without a vote, if there is one. */
+    public List<String> learners() {
+        return move != null && move.seated ? List.of() : filling();
+    }
+
+    /** Who is to vote in its consensus group. */
+    public List<String> voters() {
+        return move != null && move.seated ? destination() : replicas;
     }
 
     /** Why a replica is not current, or null. Until a node that has left is voted out, the group cannot lose another. */

@@ -66,6 +66,14 @@ public record Loads(
                                 && replica.voters().containsAll(replicas));
     }
 
+    /** Whether the copy that is filling has been given its vote. */
+    boolean hasVotedIn(Part part) {
+        return part.placement().filling().stream().anyMatch(node -> {
+            NodeLoad.Replica replica = replica(part, node);
+            return replica != null && replica.voters().contains(node);
+        });
+    }
+
     /** Whether so many of the part's replicas answer, and none counts on a node's vote. */
     boolean doesWithout(Part part, String node, int fewest) {
         List<NodeLoad.Replica> answering = part.placement().replicas().stream()

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 /**
  * Carries moves through, and starts those that must happen. A move has three steps, a survey or more apart: the new node
  * joins and fills, it takes the old one's place, and the old one deletes its copy. The last two each need every other
- * replica whole, unless the move makes up for a copy that is missing.
+ * replica whole, unless the move makes up for a copy that is missing. A partition's new copy then has the missing one's vote
+ * from the start: see journal/voting-before-filling.md.
  */
 final class Moves {
     /** Each comes from its own source, which is paced, so a node that fills several at once is whole sooner. */
@@ -34,6 +35,7 @@ final class Moves {
             }
         }
         rebuildAll(layout);
+        layout.parts().forEach(part -> seat(layout, part));
         resting(layout).forEach(part -> shrink(layout, part));
         resting(layout).forEach(part -> vacate(layout, part));
         resting(layout).forEach(part -> spreadOverZones(layout, part));
@@ -45,7 +47,9 @@ final class Moves {
      */
     private static void rebuildAll(Layout layout) {
         long begunBytes = layout.parts().stream()
-                .filter(part -> part.placement().move() != null && spareCopies(layout, part) == 0)
+                .filter(part -> part.placement().move() != null
+                        && spareCopies(layout, part) == 0
+                        && !layout.loads().hasVotedIn(part))
                 .mapToLong(layout::heapBytes)
                 .sum();
         for (Part part : resting(layout)
@@ -55,6 +59,21 @@ final class Moves {
                 rebuild(layout, part);
                 begunBytes += layout.isMoving(part) ? layout.heapBytes(part) : 0;
             }
+        }
+    }
+
+    /** A voter that follows the log is better than one that is lost. One more that would only raise the majority is not. */
+    private static void seat(Layout layout, Part part) {
+        Placement placement = part.placement();
+        Placement.Move move = placement.move();
+        if (move != null
+                && !placement.learners().isEmpty()
+                && part.kind() == Part.Kind.PARTITION
+                && part.started()
+                && (layout.loads().absent().contains(move.from())
+                        || (move.from().equals(Placement.NOWHERE)
+                                && placement.replicas().size() % 2 == 0))) {
+            layout.place(part, placement.seat());
         }
     }
 
@@ -100,6 +119,18 @@ final class Moves {
                     placement.moveTo(placement.replicas()),
                     "gave up the copy of " + part.title() + " on " + move.extra(),
                     layout.whyAbsent(move.extra()));
+        } else if (move.seated() && replacesLost && loads.absent().contains(move.to())) {
+            // Both are lost. The one that still has the vote must be a replica, so that another can take it over.
+            if (loads.doesWithout(part, move.from(), part.fewestCopies(layout.redundancy()))) {
+                layout.place(part, placement.retire(move.from(), move.to()));
+            }
+        } else if (move.seated() && !rebuilds && !loads.ready(part, List.of(move.to()))) {
+            // It cannot catch up without its seat, and lacks only what it missed.
+            layout.place(
+                    part,
+                    placement.retire(move.to(), move.from()),
+                    "gave up moving " + part.title() + " to " + move.to(),
+                    move.from() + " is back");
         } else if (!move.retiring()
                 && (loads.absent().contains(move.to()) || (layout.draining(move.to()) && !rebuilds))) {
             layout.place(
@@ -113,8 +144,10 @@ final class Moves {
         } else if (!move.retiring()) {
             List<String> destination = placement.destination();
             // A rebuilt copy gets its vote even while another replica loads its windows.
-            if (loads.ready(part, rebuilds ? List.of(move.to()) : destination)
-                    && loads.current(part, destination).count() >= Math.min(destination.size(), part.quorum() + 1)) {
+            if (loads.ready(part, rebuilds || move.seated() ? List.of(move.to()) : destination)
+                    && (move.seated()
+                            || loads.current(part, destination).count()
+                                    >= Math.min(destination.size(), part.quorum() + 1))) {
                 layout.place(part, placement.retire(move.from(), move.to()));
             }
         } else if (loads.ready(part, placement.replicas()) && loads.settled(part)) {

@@ -45,7 +45,7 @@ final class Arrival implements MachineHeap {
     }
 
     void update(PartitionEntry entry) {
-        arriving = entry.placement().learners().contains(links.self());
+        arriving = entry.placement().filling().contains(links.self());
     }
 
     @Override

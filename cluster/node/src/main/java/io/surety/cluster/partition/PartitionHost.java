@@ -14,6 +14,7 @@ import io.surety.control.PartitionOrders;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
@@ -194,14 +195,18 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         if (entry == null) {
             return;
         }
+        Placement placement = entry.placement();
+        String self = services.links().self();
         partition
                 .group()
                 .steer(
-                        entry.placement().replicas(),
-                        entry.placement().learners(),
-                        entry.placement().replicas().getFirst());
-        blocks.setGrowing(entry.placement().replicas().contains(services.links().self()));
-        computes = entry.placement().computes(services.links().self());
+                        placement.voters(),
+                        placement.learners(),
+                        placement.replicas().getFirst());
+        partition.group().setFitToLead(!placement.filling().contains(self));
+        blocks.setGrowing(
+                placement.replicas().contains(self) && placement.voters().contains(self));
+        computes = placement.computes(self);
         handover.update(entry);
         if (deriver != null) {
             deriver.update(entry);

@@ -30,6 +30,9 @@ final class Elections {
     /** A node that has just started would take far longer over its first results. Until the others know that, it lets this many go first. */
     private static final int COLD_TURNS = 2;
 
+    /** One that is not fit to lead stands by itself only this much later, in case no other is able to. */
+    private static final int UNFIT_WAIT_MS = 3_000;
+
     /** Requests for pre-votes that leave this close together have crossed. */
     private static final int CROSSING_MS = 20;
 
@@ -54,6 +57,7 @@ final class Elections {
     private int lastVotedTerm;
     private boolean campaigning;
     private boolean suspected;
+    private boolean fitToLead = true;
     private String motive = "";
 
     Elections(Seat seat, Guard guard, Generations generations, CatchUp catchUp) {
@@ -67,6 +71,14 @@ final class Elections {
 
     void prefer(String leader) {
         preferred = leader;
+    }
+
+    void setFitToLead(boolean fit) {
+        fitToLead = fit;
+    }
+
+    boolean isFitToLead() {
+        return fitToLead;
     }
 
     /** Why it last stood. */
@@ -268,7 +280,8 @@ final class Elections {
         boolean placedAsCold = line.contains(lastLeader) && watch.coldness(seat.self()) >= 0;
         int coldTurns = placedAsCold || seat.host().warm().getAsBoolean() ? 0 : COLD_TURNS;
         return (long) (Math.max(0, line.indexOf(seat.self())) + coldTurns) * (suspected ? HASTY_TURN_MS : TURN_MS)
-                + (lagMs < LEASE_MS ? 0 : Math.min(lagMs, MAX_LAG_PENALTY_MS));
+                + (lagMs < LEASE_MS ? 0 : Math.min(lagMs, MAX_LAG_PENALTY_MS))
+                + (fitToLead ? 0 : UNFIT_WAIT_MS);
     }
 
     private long random(long atLeastMs) {

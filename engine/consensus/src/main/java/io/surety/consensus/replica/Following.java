@@ -128,7 +128,7 @@ final class Following {
                     beat.awaitedSequence(),
                     busy,
                     catchUp.isDone(),
-                    elections.mayStand(),
+                    elections.mayStand() && elections.isFitToLead(),
                     seat.host().isReadyToLead(),
                     seat.host().diskLow().getAsBoolean(),
                     catchUp.isFull(),

@@ -167,6 +167,11 @@ public final class Replica<R> implements Group<R> {
     }
 
     @Override
+    public void setFitToLead(boolean fit) {
+        onMainLoop(() -> elections.setFitToLead(fit));
+    }
+
+    @Override
     public void delete() {
         deleted = true;
         applier.close();
@@ -294,7 +299,7 @@ public final class Replica<R> implements Group<R> {
                 } else if (leadership != null && message.term() == core.term()) {
                     leadership.receive(from, message);
                     if (steering != null) {
-                        steering.hurry(leadership);
+                        steering.hurry(leadership, elections.isFitToLead());
                     }
                 }
             }
@@ -338,7 +343,7 @@ public final class Replica<R> implements Group<R> {
             lead(leadership);
         }
         if (leadership != null && steering != null && !rest.isOn()) {
-            steering.step(leadership);
+            steering.step(leadership, elections.isFitToLead());
         }
         appendProposals();
         compaction.tick(leadership, proposals.pendingBytes());

@@ -20,15 +20,22 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
     private static final int JUST_HEARD_MS = 2;
 
     /** Called at each message from a follower, since a change of voters should not wait for the next beat. */
-    void hurry(Leadership leadership) {
-        if (seat.core().isLeader() && !areWanted(seat.core().members().voters())) {
-            step(leadership);
+    void hurry(Leadership leadership, boolean fit) {
+        if (seat.core().isLeader() && !(fit && areWanted(seat.core().members().voters()))) {
+            step(leadership, fit);
         }
     }
 
-    void step(Leadership leadership) {
+    /** @param fit whether this replica is fit to lead */
+    void step(Leadership leadership, boolean fit) {
         RaftCore core = seat.core();
         if (!core.mayChangeMembers() || leadership.isHandingOver()) {
+            return;
+        }
+        Optional<FollowerLink> relief =
+                fit ? Optional.empty() : successors(wanted, leadership).findFirst();
+        if (relief.isPresent()) {
+            leadership.handOverTo(relief.get());
             return;
         }
         Members members = core.members();
