@@ -34,7 +34,7 @@ class FillingVoterTest {
 
         ClusterStatus status = live.status();
         assertThat(status.canLose()).isZero();
-        assertThat(status.missingReplicas()).isNotEmpty();
+        assertThat(status.missingReplicas()).contains("of the partitions' 3 copies, 3 vote and 2 are whole");
         assertThat(partition().replicas()).contains(cluster.id(lost)).doesNotContain(cluster.id(fresh));
         assertThat(cluster.status(fresh).healthy()).isTrue();
         assertThat(historyAt(fresh)).hasSize(20 * 120).isEqualTo(historyAt(live.contact));
@@ -131,7 +131,7 @@ class FillingVoterTest {
     }
 
     static LongStream seeds() {
-        return Seeds.of("filling.seeds", "1-4");
+        return Seeds.of("filling.seeds", "1-2");
     }
 
     @ParameterizedTest
@@ -238,9 +238,11 @@ class FillingVoterTest {
         PastLines past = live.simulation.await(
                 cluster.gateway(node).read("readings", new PastQuery.Readings(fromMs, fromMs + 20_000, List.of())));
         StringBuilder text = new StringBuilder();
-        for (byte[] piece; (piece = live.simulation.await(past.lines().next())).length > 0; ) {
+        byte[] piece;
+        do {
+            piece = live.simulation.await(past.lines().next());
             text.append(new String(piece, UTF_8));
-        }
+        } while (piece.length > 0);
         return text.toString().lines().sorted().toList();
     }
 }

@@ -261,7 +261,8 @@ final class Survey {
     List<String> missingReplicas(ClusterMap current) {
         if (missingAtVersion != current.version()) {
             missingAtVersion = current.version();
-            missing = Stream.concat(shortOfNodes(current).stream(), lackingCopies(current).stream())
+            missing = Stream.of(shortOfNodes(current), lackingCopies(current), votesAndCopies(current))
+                    .flatMap(List::stream)
                     .toList();
         }
         return missing;
@@ -277,6 +278,30 @@ final class Survey {
         return parts == 0
                 ? List.of()
                 : List.of(parts + " parts have too few replicas" + (tooFew ? "; add a node" : ""));
+    }
+
+    /** A line while some copy is to vote before it is whole. Each counts by its own word. */
+    private List<String> votesAndCopies(ClusterMap current) {
+        int wanted = 0;
+        int voting = 0;
+        int whole = 0;
+        boolean seated = false;
+        for (Part part : Part.allOf(current)) {
+            if (part.kind() == Part.Kind.PARTITION && part.started()) {
+                wanted += part.wantedCopies(current.redundancy());
+                seated |= !part.placement().voters().equals(part.placement().replicas());
+                for (String node : part.placement().voters()) {
+                    NodeLoad load = loads.get(node);
+                    NodeLoad.Replica copy =
+                            load == null ? null : load.replicas().get(part.name());
+                    voting += copy != null && copy.voters().contains(node) ? 1 : 0;
+                    whole += copy != null && copy.ready() ? 1 : 0;
+                }
+            }
+        }
+        return seated
+                ? List.of("of the partitions' " + wanted + " copies, " + voting + " vote and " + whole + " are whole")
+                : List.of();
     }
 
     /** A line for each node that lacks copies. One that has been given a part since the survey has yet to fill it. */

@@ -15,11 +15,11 @@ final class CopyWindow {
     /** From a request to its force. The window grows while pieces take less, and shrinks while they take more. */
     private static final long TARGET_MS = 40;
 
-    static final long LEAST_BYTES = 2 << 20;
-    static final long MOST_BYTES = 32 << 20;
+    private static final long LEAST_BYTES = 2 << 20;
+    private static final long MOST_BYTES = 32 << 20;
 
     /** A piece that has not been written by now gives its room back, so that one slow sender holds up no other feed. */
-    static final long LEASE_MS = 200;
+    private static final long LEASE_MS = 200;
 
     private final Loop loop;
     private final Clock clock;
@@ -36,10 +36,12 @@ final class CopyWindow {
     final class Turn {
         private final CompletableFuture<Turn> granted = new CompletableFuture<>();
         private final long expectedBytes;
+        private final boolean spare;
         private long grantedAtMs;
         private boolean leased;
 
-        private Turn(long expectedBytes) {
+        private Turn(long expectedBytes, boolean spare) {
+            this.spare = spare;
             this.expectedBytes = expectedBytes;
         }
 
@@ -79,9 +81,13 @@ final class CopyWindow {
         this.mostBytes = Math.clamp(heapBytes / 64, LEAST_BYTES, MOST_BYTES);
     }
 
-    /** Turns are given in order. A feed waits for one at a time, which bounds the queue. */
-    CompletableFuture<Turn> take(long expectedBytes) {
-        Turn turn = new Turn(expectedBytes);
+    /**
+     * Turns are given in order. A feed waits for one at a time, which bounds the queue.
+     *
+     * @param spare whether it is for a copy that nothing relies on yet
+     */
+    CompletableFuture<Turn> take(long expectedBytes, boolean spare) {
+        Turn turn = new Turn(expectedBytes, spare);
         loop.execute(() -> {
             waiting.add(turn);
             grant();
@@ -95,15 +101,16 @@ final class CopyWindow {
     }
 
     private void grant() {
-        long restMs = pace.outsideQuietForCopies(0);
-        if (restMs > 0 && !resting && !waiting.isEmpty()) {
-            resting = true;
-            loop.schedule(restMs, () -> {
-                resting = false;
-                grant();
-            });
-        }
-        while (restMs == 0 && heldBytes < windowBytes && !waiting.isEmpty()) {
+        while (!resting && heldBytes < windowBytes && !waiting.isEmpty()) {
+            long restMs = waiting.element().spare ? pace.outsideQuietForCopies(0) : pace.outsideShortestQuiet();
+            if (restMs > 0) {
+                resting = true;
+                loop.schedule(restMs, () -> {
+                    resting = false;
+                    grant();
+                });
+                return;
+            }
             Turn turn = waiting.remove();
             heldBytes += turn.expectedBytes;
             turn.leased = true;

@@ -133,7 +133,11 @@ public final class FeedStore {
     /** Writes a piece of history. Only a copy that nothing relies on yet rests afterwards. */
     long restAfterWriting(FeedId id, long bytes, Runnable write) {
         long nanos = platform.cpu().timeNanos(write, false);
-        return directory.replicas(id).contains(links.self()) ? 0 : pace.restAfterCopying(bytes, nanos);
+        return isSpare(id) ? pace.restAfterCopying(bytes, nanos) : 0;
+    }
+
+    boolean isSpare(FeedId id) {
+        return !directory.replicas(id).contains(links.self());
     }
 
     Loss lossOf(FeedId id, Loop loop) {

@@ -87,7 +87,11 @@ final class Refill {
         long delayMs = restMs;
         restMs = 0;
         loop.when(
-                Async.then(loop, Async.delay(loop, delayMs), _ -> store.window().take(expectedBytes)), this::ask);
+                Async.then(
+                        loop,
+                        Async.delay(loop, delayMs),
+                        _ -> store.window().take(expectedBytes, store.isSpare(feed.id()))),
+                this::ask);
     }
 
     /** Whether the last answer was short. */

@@ -199,9 +199,14 @@ public final class BackgroundPace {
         return outside(QUIET_BEFORE_MS, QUIET_MS, restMs);
     }
 
-    /** The same for a piece of history. The quiet lasts as long as a second's live work would take if it all followed the close. */
+    /** The same for a replica that is catching up. No result waits for its node, so its senders say how long the quiet is. */
+    public long outsideShortestQuiet() {
+        return outside(LEAST_COPY_QUIET_MS, 2 * LEAST_COPY_QUIET_MS, 0);
+    }
+
+    /** The same for a piece of history. The busier the node, the longer its results take, and so the quiet. */
     public long outsideQuietForCopies(long restMs) {
-        long quietMs = 2 * LEAST_COPY_QUIET_MS + Math.round(liveShare * SLIDE_MS);
+        long quietMs = 2 * LEAST_COPY_QUIET_MS + Math.round(liveShare * QUIET_MS);
         return quietMs >= QUIET_MS || isStopped()
                 ? outsideQuiet(restMs)
                 : outside(LEAST_COPY_QUIET_MS, quietMs, restMs);
