@@ -237,6 +237,25 @@ class OverloadTest {
         requireRecovery();
     }
 
+    /** The others have CPU to spare, and computed every task while it was away. It comes back with room for one less. */
+    @Test
+    void aLowerPriorityKeepsNoReplicaThatAHigherOneHasGivenUp() {
+        overload();
+        live.cluster.machine(1).kill();
+        setCost(30_000);
+        live.run(5);
+        live.cluster.restart(1);
+        live.cluster.machine(1).setTaskCostUs(110_000);
+        live.run(30);
+        setCost(0);
+        requireRecovery();
+
+        List<String> background = live.checkedLabels("background");
+        assertThat(outOfOrder(live.checkedLabels("tolerant").subList(0, background.size()), background))
+                .as("slides at which the lower priority had not just been late itself")
+                .noneMatch(slide -> background.get(slide - 1).equals("exact"));
+    }
+
     @Test
     void theOthersTakeOverFromAReplicaThatAnswersPingsButIsStuck() {
         overload();

@@ -77,7 +77,8 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         return feed;
     }
 
-    public void update(Duty newer) {
+    /** @param beside those of all parts at this replica */
+    public void update(Duty newer, Copiers beside) {
         boolean promoted = duty.pending() && !newer.pending();
         duty = newer;
         if (promoted) {
@@ -86,7 +87,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         restoring = !newer.lightened() && (copier.copying() || (restoring && !caughtUp));
         watchSoleSource();
         followSafeMark();
-        copier.update(newer.lightened(), newer.stores(), finished() ? List.of() : newer.copiesFrom());
+        copier.update(newer, finished() ? List.of() : newer.copiesFrom(), beside);
         if (copier.copying()) {
             gate.idle();
             startAt(Math.max(position(), resumePoint()));

@@ -33,6 +33,7 @@ final class OutputCopier {
     private final FeedId feed;
     private final Producer producer;
     private final SourceWatch watch = new SourceWatch();
+    private Copiers beside = new Copiers();
     private boolean lightened;
     private boolean storing;
     private List<String> sources = List.of();
@@ -57,36 +58,53 @@ final class OutputCopier {
     }
 
     /** @param from the replicas to copy from in turn; none if this one computes */
-    void update(boolean lighten, boolean stores, List<String> from) {
+    void update(Duty duty, List<String> from, Copiers copiers) {
         boolean computes = from.isEmpty();
+        boolean stores = duty.stores();
+        beside = copiers;
+        if (computes || stores) {
+            beside.remove(this);
+        } else {
+            beside.add(this, duty.priority());
+        }
         storing = stores;
         sources = from;
         copying = !computes && (copying || stores);
         trustsWord = !computes && !copying && (trustsWord || !lightened);
-        lightened = lighten;
+        lightened = duty.lightened();
         pull();
     }
 
     void stop() {
+        beside.remove(this);
         sources = List.of();
         copying = false;
     }
 
     private void copy(Span span) {
         if (!sources.isEmpty() && span.through() >= producer.position()) {
+            boolean begins = !copying;
             copying = true;
             trustsWord = false;
             watch.sentRows();
             producer.copied(span);
+            if (begins) {
+                beside.beganToCopy(this);
+            }
         }
     }
 
-    private void handOver() {
+    void handOver() {
         copy(Span.empty(producer.position(), producer.position()));
     }
 
     private void act(SourceWatch.Verdict verdict) {
-        if (verdict == SourceWatch.Verdict.FAILED && copying && !storing) {
+        if (beside.higherOneCopies(this)) {
+            // The source is working for that one, and has yet to come to this.
+            if (!copying) {
+                handOver();
+            }
+        } else if (verdict == SourceWatch.Verdict.FAILED && copying && !storing) {
             copying = false;
             producer.wake();
         } else if (verdict == SourceWatch.Verdict.WORKING && !copying && !producer.caughtUp()) {

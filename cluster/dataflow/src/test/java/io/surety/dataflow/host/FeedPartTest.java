@@ -100,7 +100,7 @@ class FeedPartTest implements FeedDirectory, LocalBlocks {
 
         void run(int seconds, List<String> copiesFrom) {
             for (int second = 0; second < seconds; second++) {
-                loop.execute(() -> part.update(dutyOf(copiesFrom)));
+                loop.execute(() -> part.update(dutyOf(copiesFrom), new Copiers()));
                 mesh.simulation.runFor(1_000);
                 var _ = isReady();
             }

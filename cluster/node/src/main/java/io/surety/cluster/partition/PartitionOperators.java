@@ -7,6 +7,7 @@ import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.VertexEntry;
+import io.surety.dataflow.host.Copiers;
 import io.surety.dataflow.host.Duty;
 import io.surety.dataflow.host.FeedPart;
 import io.surety.dataflow.load.PartLoop;
@@ -33,6 +34,7 @@ final class PartitionOperators {
 
     private final NodeServices services;
     private final PartLoop loop;
+    private final Copiers copiers = new Copiers();
     private final LocalPartition local;
     private final ValueIndexes indexes;
     private final Map<Long, TaskPart> tasks = new TreeMap<>();
@@ -79,7 +81,7 @@ final class PartitionOperators {
                                         task,
                                         duty))
                         .part()
-                        .update(duty);
+                        .update(duty, copiers);
             }
         }
         unwanted.forEach(id -> Objects.requireNonNull(tasks.remove(id)).part().delete());
@@ -162,7 +164,7 @@ final class PartitionOperators {
             vertices.computeIfAbsent(
                             vertex.id(), _ -> new VertexPart(services, loop, local, entry, vertex, duty, this::vertex))
                     .part()
-                    .update(duty);
+                    .update(duty, copiers);
         }
         unwanted.forEach(
                 id -> Objects.requireNonNull(vertices.remove(id)).part().delete());
