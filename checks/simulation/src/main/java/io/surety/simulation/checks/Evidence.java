@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
 
 /** A history with its lines parsed, and what the checks have learnt from it so far. */
 public final class Evidence {
+    /** Of one home, in a partition with up to three stripes of key ids. */
+    private static final int SURELY_DENSE_READINGS = 576;
+
     final History history;
     final Map<Session, List<Result>> sessions = new LinkedHashMap<>();
     /** One copy of each result that anyone saw: with its rows, if anyone asked for them. */
@@ -61,7 +64,18 @@ public final class Evidence {
         if (history.layout.splits() > 0) {
             evidence.sightings.put(Sighting.SPLIT, history.layout.splits());
         }
+        evidence.countDenseSeconds(counted);
         return evidence.sightings;
+    }
+
+    private void countDenseSeconds(Set<Reading> counted) {
+        counted.stream()
+                .collect(Collectors.groupingBy(
+                        reading -> List.of(reading.key().getFirst(), reading.second()), Collectors.counting()))
+                .values()
+                .stream()
+                .filter(readings -> readings >= SURELY_DENSE_READINGS)
+                .forEach(_ -> Sighting.DENSE_SECOND.countIn(sightings));
     }
 
     NavigableMap<Long, Result> resultsOf(Task task) {

@@ -33,6 +33,7 @@ public final class Clients {
     private final Operator operator;
     private final Fleet fleet;
     private final Meters meters;
+    private final Crowd crowd;
     private final Historian historian;
     private final Analyst analyst;
     private final List<Sender> senders = new ArrayList<>();
@@ -55,6 +56,7 @@ public final class Clients {
         this.analyst = new Analyst(calls, history, clock);
         this.fleet = new Fleet(dice, setup);
         this.meters = new Meters(dice, setup.meters(), setup.closesEarly());
+        this.crowd = new Crowd(dice, setup.crowd());
     }
 
     /** Applies the manifest to a healthy cluster, sets everyone to work, and lets any history build up. */
@@ -193,6 +195,7 @@ public final class Clients {
             int pauseMs = dice.between(100, 500);
             List<Reading> readings = fleet.next(clock.nowMs(), pauseMs / (clock.live() ? 1000.0 : 500.0));
             readings.addAll(meters.next(clock.nowMs()));
+            readings.addAll(crowd.next(clock.nowMs()));
             for (Reading reading : readings) {
                 routed.get(routing.rangeOf(Routing.hashOf((Long) reading.key().getFirst())))
                         .add(reading);

@@ -113,7 +113,7 @@ final class Operator {
 
     private void changeRate() {
         StreamDefinition stream = setup.stream();
-        long rate = calls.dice().roughlyBetween(2, setup.plugs() * 2) + (long) setup.meters();
+        long rate = calls.dice().roughlyBetween(2, setup.plugs() * 2) + (long) setup.meters() + setup.crowd();
         StreamDefinition changed = new StreamDefinition(stream.name(), stream.schema(), stream.wallClock(), rate)
                 .withPartitions(partitions)
                 .withOutage(stream.outage());

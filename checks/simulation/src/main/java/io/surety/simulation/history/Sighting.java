@@ -13,6 +13,7 @@ public enum Sighting {
     FORGOTTEN,
     SAVED_WHILE_HELD,
     SAVED_UNKNOWN_TO_SENDER,
+    DENSE_SECOND,
     EXACT,
     EARLY,
     EXACT_BY_TIE,

@@ -21,6 +21,7 @@ import java.util.Locale;
  * @param fanIn when small, a few partitions are reached through combiners as many would be
  * @param plugs about this many readings are sent for each second
  * @param meters so many more come from meters that are steady but for outages; none unless the stream declares {@code outage}
+ * @param crowd so many more come from one home, which makes its partition's seconds dense
  * @param historySeconds for how long readings are sent before the first fault; unless 0, a task has windows of an hour
  * @param tasks those that exist before the first fault; the first is the ledger
  * @param added a task that is applied later
@@ -35,11 +36,13 @@ public record Setup(
         StreamDefinition stream,
         int plugs,
         int meters,
+        int crowd,
         int historySeconds,
         List<Task> tasks,
         Task added) {
     private static final int HOUR_SECONDS = 3_600;
     private static final int DAY_SECONDS = 86_400;
+    private static final int CROWD = 660;
 
     /** How the stream's clock runs. */
     public enum ClockMode {
@@ -101,6 +104,10 @@ public record Setup(
                     contract(dice, Shape.OUTLIERS, stream),
                     DAY_SECONDS));
         }
+        int crowd = meters == 0 && historySeconds == 0 && dice.chance(0.2) ? CROWD : 0;
+        if (crowd > 0 && stream.maxRate() > 0) {
+            stream = new StreamDefinition(stream.name(), stream.schema(), stream.wallClock(), stream.maxRate() + crowd);
+        }
         return new Setup(
                 nodes,
                 redundancy,
@@ -111,6 +118,7 @@ public record Setup(
                 stream,
                 plugs,
                 meters,
+                crowd,
                 historySeconds,
                 tasks,
                 added);
@@ -143,6 +151,7 @@ public record Setup(
                 held,
                 Math.min(plugs, 6),
                 steady,
+                0,
                 0,
                 all,
                 task(dice, "added", Shape.OUTLIERS, held));
