@@ -30,6 +30,9 @@ public final class SlideLog implements AutoCloseable {
     private final Loop loop;
     private final Coverage coverage = new Coverage();
     private long scrubbedThrough = Long.MIN_VALUE;
+    /** Of the value that follows. */
+    private int scrubbedBytes;
+
     private long losses;
 
     private SlideLog(String directory, Segments segments, Loop loop) {
@@ -232,20 +235,34 @@ public final class SlideLog implements AutoCloseable {
         long budgetBytes = maxBytes;
         while (budgetBytes > 0) {
             long slide = nextItem(scrubbedThrough);
+            // The value that was begun may have been dropped since.
+            scrubbedBytes = slide == scrubbedThrough + 1 ? scrubbedBytes : 0;
             if (slide == Long.MAX_VALUE) {
                 scrubbedThrough = Long.MIN_VALUE;
                 return;
             }
             try {
-                Span span = read(slide - 1, Long.MAX_VALUE, (int) Math.min(budgetBytes, STEP_BYTES));
-                budgetBytes -= span.items().stream()
-                        .mapToLong(item -> item.value().length)
-                        .sum();
-                scrubbedThrough = span.through();
+                budgetBytes -= scrubFrom(slide, (int) Math.min(budgetBytes, STEP_BYTES));
             } catch (MissingSlidesException nowAHole) {
                 scrubbedThrough = slide;
+                scrubbedBytes = 0;
             }
         }
+    }
+
+    /** Returns how many bytes it has checked. A large value takes several turns. */
+    private long scrubFrom(long slide, int maxBytes) {
+        long leftBytes = valueBytes(slide - 1, slide) - scrubbedBytes;
+        if (scrubbedBytes > 0 || leftBytes > Math.max(maxBytes, CHUNK_BYTES)) {
+            int length = Math.max(maxBytes, CHUNK_BYTES);
+            getChunks(slide, scrubbedBytes, length, Scratch.writer(buffers(), 0));
+            scrubbedThrough = length < leftBytes ? slide - 1 : slide;
+            scrubbedBytes = length < leftBytes ? scrubbedBytes + length : 0;
+            return Math.clamp(leftBytes, 0, length);
+        }
+        Span span = read(slide - 1, Long.MAX_VALUE, maxBytes);
+        scrubbedThrough = span.through();
+        return span.items().stream().mapToLong(item -> item.value().length).sum();
     }
 
     /** How often it has been cut or found damaged. What takes the place of such slides must be forced anew. */

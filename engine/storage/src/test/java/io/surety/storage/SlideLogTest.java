@@ -101,6 +101,18 @@ class SlideLogTest {
     }
 
     @Test
+    void aLargeValueIsScrubbedInPartsAndToItsEnd() {
+        log.append(values(0, 2, 100_000));
+        disk.flipByte(disk.paths().getFirst(), 200_000);
+        for (int i = 0; i < 19; i++) {
+            log.scrub(10_000);
+            assertThat(log.heldThrough(0)).isEqualTo(2);
+        }
+        log.scrub(10_000);
+        assertThat(log.heldThrough(0)).isEqualTo(1);
+    }
+
+    @Test
     void aLongLogKeepsFewOfItsIndexesOnTheHeap() {
         fillWithManySealedFiles();
         long bound = 16 * 12 * SegmentLimits.DEFAULT.maxSlides();
