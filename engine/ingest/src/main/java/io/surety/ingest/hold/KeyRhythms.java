@@ -25,15 +25,17 @@ final class KeyRhythms {
     /** Slides count from the era before the present one, so a key is forgotten after 34 years at least. */
     private static final long ERA = 1L << (Long.SIZE - RHYTHM_BITS - 1);
 
+    private static final int KEYS_A_STEP = 128;
+    private static final int MOST_STEPS = 1024;
+
     /** A cell's high bits are its slide less this, or 0 for never. */
     private long base;
 
     private long[] cells = {};
     private Int2LongOpenHashMap slow = new Int2LongOpenHashMap(0);
 
-    private long stepFrom = -1;
-    private long stepGap;
-    private long stepTo;
+    /** Pairs of a rhythm with a gap, and what that makes of it. Keys take the same few steps. They only save work. */
+    private long[] steps = new long[2];
 
     KeyRhythms(long slide) {
         base = baseAt(slide);
@@ -53,7 +55,12 @@ final class KeyRhythms {
 
     void resize(int ids) {
         cells = Arrays.copyOf(cells, ids);
+        fitSteps();
         slow.keySet().removeIf((int id) -> id >= ids);
+    }
+
+    private void fitSteps() {
+        steps = new long[Integer.highestOneBit(Math.clamp(cells.length / KEYS_A_STEP, 1, MOST_STEPS)) * 2];
     }
 
     boolean isPastEra(long slide) {
@@ -113,20 +120,26 @@ final class KeyRhythms {
         long from = cells[id] & RHYTHM_MASK;
         setRhythm(id, Rhythm.after(rhythm(id), gap));
         if (from != SLOW && proofIn(cells[id]) != SLOW) {
-            stepFrom = from;
-            stepGap = gap;
-            stepTo = cells[id] & RHYTHM_MASK;
+            long step = gap << RHYTHM_BITS | from;
+            steps[placeOf(step)] = step;
+            steps[placeOf(step) + 1] = cells[id] & RHYTHM_MASK;
         }
     }
 
-    /** Keys that began together take the same steps for their first minute. If this is the last one again, it takes it, and says so. */
+    /** If it remembers a key's step through a gap, which is not 0, it takes it, and says so. */
     boolean repeatsStep(int id, long gap) {
         long cell = cells[id];
-        if ((cell & RHYTHM_MASK) != stepFrom || gap != stepGap) {
+        long step = gap << RHYTHM_BITS | (cell & RHYTHM_MASK);
+        int place = placeOf(step);
+        if (steps[place] != step) {
             return false;
         }
-        cells[id] = (cell & ~RHYTHM_MASK) | stepTo;
+        cells[id] = (cell & ~RHYTHM_MASK) | steps[place + 1];
         return true;
+    }
+
+    private int placeOf(long step) {
+        return (int) ((step * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) & (steps.length - 2);
     }
 
     private static int proofIn(long cell) {
@@ -142,7 +155,7 @@ final class KeyRhythms {
     }
 
     long heapBytes() {
-        return HeapSize.of(cells) + HeapSize.ofHashTable(slow.size(), Integer.BYTES + Long.BYTES);
+        return HeapSize.of(cells) + HeapSize.of(steps) + HeapSize.ofHashTable(slow.size(), Integer.BYTES + Long.BYTES);
     }
 
     void write(ByteWriter out) {
@@ -158,6 +171,7 @@ final class KeyRhythms {
     void restore(ByteReader in, int version) {
         cells = new long[PackedLongs.readCount(in)];
         PackedLongs.read(in, cells, 0, cells.length);
+        fitSteps();
         if (version < Formats.SMALL_RHYTHMS) {
             restoreOld(in);
             return;
