@@ -50,7 +50,7 @@ public record Host(
      */
     long logBytes(long snapshotBytes) {
         long share = platform.heapBytes() / 32 / Math.max(1, groupCount.getAsInt());
-        long unit = Math.max(Math.clamp(share, 2 << 20, 32 << 20), 2 * Math.min(share, snapshotBytes));
+        long unit = Math.max(Math.clamp(share, 2 << 20, 32 << 20), 2 * Math.min(2 * share, snapshotBytes));
         return Math.clamp(platform.heap().room(HeapBudget.Use.LOGS) / 4, 256 << 10, unit);
     }
 
