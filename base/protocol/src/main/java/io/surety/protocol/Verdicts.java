@@ -46,16 +46,11 @@ public record Verdicts(int rows, List<Run> runs) {
     }
 
     public int count(Verdict verdict) {
-        if (runs.isEmpty()) {
-            return verdict == Verdict.SAVED ? rows : 0;
+        int count = 0;
+        for (Run run : runs) {
+            count += verdict == Verdict.SAVED || run.verdict == verdict ? run.size() : 0;
         }
-        if (verdict == Verdict.SAVED) {
-            return rows - runs.stream().mapToInt(Run::size).sum();
-        }
-        return runs.stream()
-                .filter(run -> run.verdict == verdict)
-                .mapToInt(Run::size)
-                .sum();
+        return verdict == Verdict.SAVED ? rows - count : count;
     }
 
     /** How many rows were neither saved nor duplicates. */

@@ -40,7 +40,9 @@ public record Receipt(Verdicts verdicts, List<Integer> elsewhere, List<Integer> 
 
     /** The rows, ascending, that a router must look at before it can answer. */
     public int[] rowsToRead() {
-        if (verdicts.runs().isEmpty() && elsewhere.isEmpty() && sentBack.isEmpty()) {
+        if (verdicts.count(Verdict.FUTURE) + verdicts.count(Verdict.INVALID) == 0
+                && elsewhere.isEmpty()
+                && sentBack.isEmpty()) {
             return new int[0];
         }
         return IntStream.concat(

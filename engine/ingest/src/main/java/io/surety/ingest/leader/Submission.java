@@ -282,7 +282,7 @@ final class Submission {
                     unsaved::select));
         }
         int[] deferred = reader.deferred();
-        goOnWith(inParts(ruling.unsaved(), deferred, reader::requestRowOf));
+        goOnWith(deferred.length == 0 ? List.of() : inParts(ruling.unsaved(), deferred, reader::requestRowOf));
     }
 
     private void goOnWith(List<Deferred> parts) {

@@ -28,7 +28,7 @@ public record Entry(
         List<Column> nullable) {
 
     public byte[] encode(int expectedBytes) {
-        ByteWriter out = new ByteWriter(64 + 16 * commands.size() + expectedBytes).putByte(Formats.VERSION);
+        ByteWriter out = new ByteWriter(128 + 96 * commands.size() + expectedBytes).putByte(Formats.VERSION);
         Formats.writeTerms(out, terms);
         room.write(out.putBoolean(wallClock));
         Formats.writeList(out, commands, command -> command.write(out));
