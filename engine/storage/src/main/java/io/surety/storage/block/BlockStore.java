@@ -449,14 +449,18 @@ public final class BlockStore implements BlockSource {
     }
 
     /**
-     * Looks up the identities of some rows in a closed slide, and tells which of them are a DUPLICATE or a CONFLICT. Only
-     * their keys' tiles are read.
+     * Looks up the identities of some rows in a closed slide, and tells which of them are a DUPLICATE or a CONFLICT.
      *
      * @param rows at least one. It reorders them.
      * @param keyIds by row
      */
     public void search(long slide, ReadingBatch batch, int[] rows, int[] keyIds, ObjIntConsumer<Verdict> onFound) {
         requireClosed(slide);
+        Block whole = logged.toSearch(slide, rows.length);
+        if (whole != null) {
+            search(whole.tiles(), batch, rows, 0, rows.length, keyIds, onFound);
+            return;
+        }
         IntArrays.radixSortIndirect(rows, keyIds, false);
         for (int from = 0, end = 0; from < rows.length; from = end) {
             do {
@@ -464,11 +468,22 @@ public final class BlockStore implements BlockSource {
             } while (end < rows.length && keyIds[rows[end]] - keyIds[rows[end - 1]] < MOST_KEYS_READ_OVER);
             Tiles tiles =
                     logged.readTiles(slide, keyIds[rows[from]] / Tiles.KEYS, keyIds[rows[end - 1]] / Tiles.KEYS + 1);
-            for (int i = from; i < end; i++) {
-                Verdict verdict = tiles.compare(layout, keyIds[rows[i]], batch, rows[i]);
-                if (verdict != null) {
-                    onFound.accept(verdict, rows[i]);
-                }
+            search(tiles, batch, rows, from, end, keyIds, onFound);
+        }
+    }
+
+    private void search(
+            Tiles tiles,
+            ReadingBatch batch,
+            int[] rows,
+            int from,
+            int to,
+            int[] keyIds,
+            ObjIntConsumer<Verdict> onFound) {
+        for (int i = from; i < to; i++) {
+            Verdict verdict = tiles.compare(layout, keyIds[rows[i]], batch, rows[i]);
+            if (verdict != null) {
+                onFound.accept(verdict, rows[i]);
             }
         }
     }

@@ -6,7 +6,9 @@ import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link BlockStore}'s closed slides: their log, and the blocks and stretches of it that were used last. */
 final class LoggedBlocks {
@@ -18,12 +20,19 @@ final class LoggedBlocks {
     /** The kernel reads ahead of smaller blocks by itself. */
     private static final int LEAST_BYTES_AHEAD = 64 << 10;
 
+    /** Any smaller block takes one or two calls to the disk. */
+    private static final int LEAST_SEARCHED_BYTES = 4 * SlideLog.CHUNK_BYTES;
+    /** A row's tile takes one or two chunks, so keeping a block pays if it gets a few more such batches. */
+    private static final int BYTES_WORTH_A_ROW = 16 * SlideLog.CHUNK_BYTES;
+
     private final BlockColumns layout;
     private final Supplier<SlideLog> log;
     private final long origin;
 
     private final Stretches stretches;
     private final Long2ObjectLinkedOpenHashMap<Block> blocks = new Long2ObjectLinkedOpenHashMap<>();
+    private final SearchedBlocks searched = new SearchedBlocks();
+    private long mostCachedBytes = Long.MAX_VALUE;
     private long blockBytes;
     private long lastReadAheadOf = Long.MIN_VALUE;
     private Runnable onCached = () -> {};
@@ -50,6 +59,7 @@ final class LoggedBlocks {
     void append(Span blocksOfSlides) {
         // A replay finds most of its blocks already there, but a restored disk may have those of a longer history.
         log.get().overrule(blocksOfSlides);
+        searched.noteClose(blocksOfSlides.after());
     }
 
     /** The log may have the same readings in an older format, which must not pass for another history. */
@@ -92,6 +102,29 @@ final class LoggedBlocks {
         }
         block = new Block(layout, slide, bytes, buffers());
         cache(slide, block);
+        onCached.run();
+        return block;
+    }
+
+    /** The whole block of a slide in which so many rows are sought, or null if reading their tiles alone is cheaper, or must do. */
+    @Nullable
+    Block toSearch(long slide, int rows) {
+        Block block = searched.find(slide);
+        if (block != null) {
+            return block;
+        }
+        block = blocks.get(slide);
+        long bytes = block != null ? block.heapBytes() : log.get().valueBytes(slide - 1, slide);
+        // Making room would have each batch read a whole block, once more are searched than fit.
+        if (bytes < LEAST_SEARCHED_BYTES
+                || bytes > (long) BYTES_WORTH_A_ROW * rows
+                || bytes > mostCachedBytes - cachedBytes()) {
+            return block;
+        }
+        if (block == null) {
+            block = new Block(layout, slide, Objects.requireNonNull(log.get().get(slide)), buffers());
+        }
+        searched.add(slide, block);
         onCached.run();
         return block;
     }
@@ -145,7 +178,7 @@ final class LoggedBlocks {
     }
 
     long cachedBytes() {
-        return blockBytes + stretches.heapBytes();
+        return blockBytes + stretches.heapBytes() + searched.heapBytes();
     }
 
     void whenCached(Runnable listener) {
@@ -153,6 +186,8 @@ final class LoggedBlocks {
     }
 
     void shrinkCachesTo(long mostBytes) {
+        mostCachedBytes = mostBytes;
+        searched.shrinkTo(mostBytes - blockBytes - stretches.heapBytes());
         if (cachedBytes() > mostBytes) {
             stretches.clear();
         }
@@ -164,6 +199,7 @@ final class LoggedBlocks {
     void dropCaches() {
         blocks.clear();
         blockBytes = 0;
+        searched.shrinkTo(0);
         stretches.clear();
     }
 
