@@ -55,7 +55,9 @@ final class RepeatSearch {
     Finding lookUp(int row, int id, @Nullable SlideReadings readings) {
         HashKeyTable keys = store.keys();
         long timeMs = batch.longs(batch.schema().timeColumn())[row];
-        if (id == HashKeyTable.ABSENT || readings == null || keys.isAfterNewest(id, timeMs, batch.sequenceOf(row))) {
+        if (id == HashKeyTable.ABSENT
+                || readings == null
+                || (!readings.isQuickToSearch(batch) && keys.isAfterNewest(id, timeMs, batch.sequenceOf(row)))) {
             return null;
         }
         Verdict saved = topics == null ? null : topics.verdictOn(batch, row, store.closedThrough() < tenure.after());

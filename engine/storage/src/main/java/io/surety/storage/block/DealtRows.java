@@ -32,6 +32,11 @@ final class DealtRows {
 
     private int size;
     private int chunks;
+    /** Only keeps the compiler from dropping the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int fetched;
+
+    private int chunkLastFound;
 
     /** @param wide whether its values may need more than an int */
     DealtRows(BlockColumns layout, Spares spares, boolean wide) {
@@ -70,6 +75,7 @@ final class DealtRows {
     /** Adds the first rows of some planes, which are wide only if it is. It is quickest if those of a stripe are adjacent. */
     void add(RowPlanes rows, int count) {
         int[] stamps = rows.stamps();
+        fetchTops(stamps, count);
         for (int row = 0, end; row < count; row = end) {
             int stripe = StripeOrder.stripeOf(stamps[row]);
             int at = rowsIn(stripe) & (CHUNK_ROWS - 1);
@@ -86,6 +92,20 @@ final class DealtRows {
             heights[stripe] += end - row;
         }
         size += count;
+    }
+
+    /** Has the cache misses of the piles between the first and the last row's overlap. */
+    private void fetchTops(int[] stamps, int count) {
+        if (count > 1) {
+            int first = StripeOrder.stripeOf(stamps[0]);
+            int last = Math.min(StripeOrder.stripeOf(stamps[count - 1]), Math.min(first + count, heights.length) - 1);
+            int sum = 0;
+            for (int stripe = first; stripe <= last; stripe++) {
+                int at = heights[stripe] & (CHUNK_ROWS - 1);
+                sum += at == 0 ? 0 : tops[stripe][at] + tops[stripe][positions * CHUNK_ROWS + at];
+            }
+            fetched = sum;
+        }
     }
 
     private static int endOfStripe(int[] stamps, int from, int to) {
@@ -116,13 +136,18 @@ final class DealtRows {
     Verdict compare(int keyId, ReadingBatch batch, int row) {
         int stripe = keyId >>> StripeOrder.KEY_BITS;
         int stamp = ListedRows.stampOf(keyId, layout.millisecondOf(batch, row));
-        for (int number = Math.ceilDiv(rowsIn(stripe), CHUNK_ROWS) - 1; number >= 0; number--) {
+        int count = Math.ceilDiv(rowsIn(stripe), CHUNK_ROWS);
+        // Rows that are sent again together came together, and so lie at about the same height in their piles.
+        int first = Math.min(chunkLastFound, count - 1);
+        for (int turn = 0; turn < count; turn++) {
+            int number = Math.floorMod(first + (turn % 2 == 0 ? turn / 2 : -(turn + 1) / 2), count);
             int[] chunk = piles.get(stripe).get(number);
             int matches = IntKernels.best().markBetween(chunk, rowsIn(stripe, number), stamp, stamp, marks);
             for (int word = 0; matches > 0; word++) {
                 for (long bits = marks[word]; bits != 0; bits &= bits - 1, matches--) {
                     int at = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
                     if (!layout.sequenced() || valueAt(chunk, layout.valueCount(), at) == batch.sequenceOf(row)) {
+                        chunkLastFound = number;
                         return layout.compareValues(position -> valueAt(chunk, position, at), batch, row);
                     }
                 }
@@ -148,6 +173,17 @@ final class DealtRows {
             }
             if (!wide) {
                 rows.extendSigns(at, at + count);
+            }
+        }
+    }
+
+    /** It must not be wide. */
+    void copyTo(KeyCells cells, int stripe) {
+        for (int number = 0; number * CHUNK_ROWS < rowsIn(stripe); number++) {
+            int[] chunk = piles.get(stripe).get(number);
+            cells.put(positions, chunk, 0, rowsIn(stripe, number));
+            for (int position = 0; position < positions; position++) {
+                cells.put(position, chunk, lowsAt(position), rowsIn(stripe, number));
             }
         }
     }

@@ -122,9 +122,10 @@ final class DenseRows {
      */
     int addWhileNew(ReadingBatch batch, int from, int to, int[] ids, NewestTimes times, boolean whole) {
         long[][] columns = layout.arraysOf(batch);
+        boolean byBits = whole && goesByBits(batch);
         if (!whole) {
             times.catchUp();
-        } else if (behind == null && wantsToDefer(batch) && times.defer(this)) {
+        } else if (behind == null && byBits && (settledRows == 0 || wantsSettling()) && times.defer(this)) {
             behind = times;
         }
         // Looking far ahead would be wasted if the very next row stops it.
@@ -134,9 +135,12 @@ final class DenseRows {
             RowPlanes rows = planes();
             rows.addAll(ids, columns, row, plain, startMs);
             plain = rows.isWide() && !wide ? endOfNarrow(columns, row, plain) : plain;
-            int end = behind != null
+            int end = behind != null || byBits
                     ? markWhileClear(ids, row, plain, keyBits)
                     : times.noteWhileNew(batch, row, plain, ids, keyBits, whole);
+            if (behind == null && byBits) {
+                times.noteAll(rows.stamps(), end - row, startMs);
+            }
             dealt.add(rows, end - row);
             if (end < most) {
                 return end;
@@ -146,13 +150,12 @@ final class DenseRows {
         return to;
     }
 
-    /** Tables are left out, since what becomes of their rows depends on which way they are added. */
-    private boolean wantsToDefer(ReadingBatch batch) {
-        return (settledRows == 0 || wantsSettling())
-                && !layout.sequenced()
-                && !batch.schema().ofTable()
-                && !spares.keysRepeat()
-                && !searchesTooOften();
+    /**
+     * Whether a key's bit is mostly enough, so that its newest time need not be asked. Tables are left out, since what becomes of their
+     * rows depends on which way they are added.
+     */
+    boolean goesByBits(ReadingBatch batch) {
+        return !layout.sequenced() && !batch.schema().ofTable() && !spares.keysRepeat() && !searchesTooOften();
     }
 
     private boolean searchesTooOften() {
@@ -247,28 +250,63 @@ final class DenseRows {
         }
         Sealer sealer = new Sealer(layout, size(), spares.buffers());
         Tiles tile = sealed.tiles();
-        boolean more = tile.next();
-        for (int stripe = 0; more || stripe < dealt.stripes(); stripe++) {
-            int tileLimit = (stripe + 1) * StripeOrder.TILES;
+        long[] keys = new long[StripeOrder.TILES * Tiles.WORDS];
+        for (int stripe = 0; stripe < keyBits.length / keys.length; stripe++) {
+            System.arraycopy(keyBits, stripe * keys.length, keys, 0, keys.length);
             if (dealt.rowsIn(stripe) == 0) {
-                for (; more && tile.number() < tileLimit; more = tile.next()) {
+                for (boolean more = seekIn(stripe, tile); more; more = nextIn(stripe, tile)) {
                     sealer.copy(tile);
                 }
-                continue;
+            } else if (wide || !sealByCells(sealer, stripe, tile, keys)) {
+                sealBySorting(sealer, stripe, tile);
             }
-            RowPlanes rows = sealer.startStripe();
-            for (; more && tile.number() < tileLimit; more = tile.next()) {
-                tile.copyTo(rows, layout);
-            }
-            dealt.copyTo(rows, stripe);
-            if (behind != null) {
-                dealt.noteIn(behind, stripe, startMs);
-            }
-            sealer.writeStripe(stripe);
         }
         caughtUp();
         replaceWith(new Block(layout, slide, sealer.finish(), spares.buffers()));
         return sealed;
+    }
+
+    /** Says whether the stripe, whose keys are marked, was fit for that. */
+    private boolean sealByCells(Sealer sealer, int stripe, Tiles tile, long[] keys) {
+        int rows = dealt.rowsIn(stripe);
+        for (boolean more = seekIn(stripe, tile); more; more = nextIn(stripe, tile)) {
+            rows += tile.size();
+        }
+        if (rows != Marks.count(keys, keys.length)) {
+            return false;
+        }
+        KeyCells cells = sealer.startCells();
+        for (boolean more = seekIn(stripe, tile); more; more = nextIn(stripe, tile)) {
+            if (!tile.copyTo(cells, layout)) {
+                return false;
+            }
+        }
+        dealt.copyTo(cells, stripe);
+        RowPlanes ordered = sealer.writeCells(stripe, keys);
+        if (behind != null) {
+            behind.noteAll(ordered.stamps(), rows, startMs);
+        }
+        return true;
+    }
+
+    private void sealBySorting(Sealer sealer, int stripe, Tiles tile) {
+        RowPlanes rows = sealer.startStripe();
+        for (boolean more = seekIn(stripe, tile); more; more = nextIn(stripe, tile)) {
+            tile.copyTo(rows, layout);
+        }
+        dealt.copyTo(rows, stripe);
+        if (behind != null) {
+            dealt.noteIn(behind, stripe, startMs);
+        }
+        sealer.writeStripe(stripe);
+    }
+
+    private static boolean seekIn(int stripe, Tiles tile) {
+        return tile.seek(stripe * StripeOrder.TILES) && tile.number() / StripeOrder.TILES == stripe;
+    }
+
+    private static boolean nextIn(int stripe, Tiles tile) {
+        return tile.next() && tile.number() / StripeOrder.TILES == stripe;
     }
 
     private void replaceWith(Block all) {

@@ -59,6 +59,11 @@ public final class NarrowColumn {
         return keptCount;
     }
 
+    /** Copies what belongs to the rows of the {@link #kept} numbers, if those are not all. */
+    void pickKept(int[] ofRows, int[] into) {
+        var _ = IntKernels.best().compress(ofRows, rows, keptRows, 0, into, 0);
+    }
+
     public int get(int row) {
         if (keptCount == rows) {
             return kept[row];

@@ -1,6 +1,7 @@
 package io.surety.storage.block;
 
 import io.surety.kernels.IntKernels;
+import io.surety.kernels.Marks;
 import io.surety.platform.Buffers;
 import io.surety.protocol.bytes.BitPacking;
 import io.surety.protocol.bytes.ByteWriter;
@@ -11,19 +12,25 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 /** Writes a slide's readings in {@link BlockFormat}, a stripe at a time in the order of their ids. */
 final class Sealer {
     private static final int ALWAYS_KEPT_BYTES = 1 << 19;
+    /** A large slide also begins as a small block, at each of a loop's partitions. */
+    private static final int MOST_SMALL_SLIDES = 16;
 
     /** Most seconds of a sparse stream are smaller than these arrays. */
     private static final class Memory {
         final RowPlanes rows = new RowPlanes();
         final StripeOrder order = new StripeOrder(rows);
+        final KeyCells cells = new KeyCells();
         final TileColumn codec = new TileColumn();
         private ByteWriter writer = new ByteWriter();
+        private int smallSlides;
         long[] values = LongArrays.EMPTY_ARRAY;
         int[] ints = IntArrays.EMPTY_ARRAY;
 
         /** A large one is kept only while slides are large. */
         ByteWriter writer(long expectedBytes) {
-            if (writer.reserve(0).length > Math.max(ALWAYS_KEPT_BYTES, 4 * expectedBytes)) {
+            smallSlides =
+                    writer.reserve(0).length > Math.max(ALWAYS_KEPT_BYTES, 4 * expectedBytes) ? smallSlides + 1 : 0;
+            if (smallSlides > MOST_SMALL_SLIDES) {
                 writer = new ByteWriter();
                 values = LongArrays.EMPTY_ARRAY;
                 ints = IntArrays.EMPTY_ARRAY;
@@ -91,8 +98,25 @@ final class Sealer {
         return rows;
     }
 
+    /** In place of {@link #startStripe}, if the stripe suits them. */
+    KeyCells startCells() {
+        memory.cells.start(layout);
+        return memory.cells;
+    }
+
+    /** Writes the cells of a stripe's marked keys, and returns their rows. */
+    RowPlanes writeCells(int stripe, long[] keys) {
+        memory.cells.drainTo(startStripe(), stripe, keys, Marks.count(keys, keys.length));
+        writeTiles(stripe, order.takeInOrder(keys));
+        return rows;
+    }
+
     void writeStripe(int stripe) {
-        for (int tiles = order.chain(); tiles != 0; tiles &= tiles - 1) {
+        writeTiles(stripe, order.chain());
+    }
+
+    private void writeTiles(int stripe, int all) {
+        for (int tiles = all; tiles != 0; tiles &= tiles - 1) {
             int tile = Integer.numberOfTrailingZeros(tiles);
             writeTile(order.sort(tile));
             entries.add(BlockFormat.entryOf(stripe * StripeOrder.TILES + tile, out.size()));

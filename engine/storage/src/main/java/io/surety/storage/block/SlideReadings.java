@@ -271,6 +271,11 @@ public final class SlideReadings {
         return verdict != null ? verdict : listed.compare(keyId, batch, row);
     }
 
+    /** Whether {@link #compareLoose} knows all its readings, and asking a key's newest time first would seldom spare a search. */
+    public boolean isQuickToSearch(ReadingBatch batch) {
+        return dense != null && packed.rows() == 0 && dense.goesByBits(batch);
+    }
+
     /** Whether a {@link PackedSearch} could find anything of a key. */
     public boolean hasPacked(int keyId) {
         return packed.rows() > 0 && packed.hasKey(keyId);

@@ -1,8 +1,10 @@
 package io.surety.storage.block;
 
 import io.surety.kernels.IntKernels;
+import io.surety.kernels.Marks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the readings of a stripe of key ids, which come in any order, into that of {@link BlockFormat}, tile by tile. A stripe is
@@ -26,10 +28,8 @@ final class StripeOrder {
     /** A bit for each tile that may have chains. */
     private int unsortedTiles = -1;
 
-    /** Whether the rows are whole tiles that need no sorting, as when a fleet never skips and keeps its order. */
-    private boolean inOrder;
-
-    private int firstTile;
+    /** The keys of rows that need no sorting, if they are such. */
+    private long @Nullable [] inOrder;
 
     // Of the tile at hand.
     private int firstRow;
@@ -58,12 +58,7 @@ final class StripeOrder {
         if (unsortedTiles != 0) {
             Arrays.fill(lastRows, NONE);
         }
-        inOrder = areFullTiles(stamps, size);
-        if (inOrder) {
-            unsortedTiles = 0;
-            firstTile = placeOf(stamps[0]) / Tiles.KEYS;
-            return ((1 << (size / Tiles.KEYS)) - 1) << firstTile;
-        }
+        inOrder = null;
         int tiles = 0;
         int anyEarlier = NONE;
         for (int row = 0; row < size; row++) {
@@ -83,21 +78,19 @@ final class StripeOrder {
         return (stamp >>> ListedRows.MILLISECOND_BITS) & (KEYS - 1);
     }
 
-    private static boolean areFullTiles(int[] stamps, int size) {
-        if (size == 0 || size % Tiles.KEYS != 0) {
-            return false;
+    /** In place of {@link #chain}, for one row of each marked key, in order. */
+    int takeInOrder(long[] keys) {
+        inOrder = keys;
+        int tiles = 0;
+        for (int word = 0; word < TILES * Tiles.WORDS; word++) {
+            tiles |= keys[word] == 0 ? 0 : 1 << (word / Tiles.WORDS);
         }
-        int first = (stamps[0] >>> ListedRows.MILLISECOND_BITS) & -Tiles.KEYS;
-        int differences = 0;
-        for (int row = 0; row < size; row++) {
-            differences |= (stamps[row] >>> ListedRows.MILLISECOND_BITS) ^ (first + row);
-        }
-        return differences == 0;
+        return tiles;
     }
 
     /** Copies a plane's values of the tile's rows [from, to), in their order. */
     void gather(int[] plane, int from, int to, int[] into) {
-        if (inOrder) {
+        if (inOrder != null) {
             System.arraycopy(plane, rowAt(from), into, 0, to - from);
             return;
         }
@@ -108,10 +101,10 @@ final class StripeOrder {
 
     /** Finds the order, {@link #present} and {@link #firsts} of one of its tiles, and returns how many rows that has. */
     int sort(int tile) {
-        if (inOrder) {
-            firstRow = (tile - firstTile) * Tiles.KEYS;
-            Arrays.fill(present, -1);
-            firsts = Tiles.KEYS;
+        if (inOrder != null) {
+            firstRow = Marks.count(inOrder, tile * Tiles.WORDS);
+            System.arraycopy(inOrder, tile * Tiles.WORDS, present, 0, Tiles.WORDS);
+            firsts = Marks.count(present, Tiles.WORDS);
             return firsts;
         }
         System.arraycopy(lastRows, tile * Tiles.KEYS, lastRowsOfTile, 0, Tiles.KEYS);
@@ -129,7 +122,7 @@ final class StripeOrder {
     }
 
     int rowAt(int turn) {
-        return inOrder ? firstRow + turn : order[turn];
+        return inOrder != null ? firstRow + turn : order[turn];
     }
 
     long[] present() {

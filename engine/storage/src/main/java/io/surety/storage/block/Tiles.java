@@ -191,6 +191,23 @@ public final class Tiles {
         rows.addAll(keyIds(), all, 0, size, BlockColumns.startMs(slide));
     }
 
+    /** Says whether its numbers fit. It must have no extras. */
+    boolean copyTo(KeyCells cells, BlockColumns known) {
+        narrowed = NONE;
+        for (int position = 0; position < known.count(); position++) {
+            int own = positionOf(position == known.timePosition() ? known.timeColumn() : known.stored()[position]);
+            ByteReader in = readerAt(own);
+            if (!has(own, in)) {
+                cells.clear(position, number());
+            } else if (narrow.read(in, size)) {
+                cells.put(position, this, narrow);
+            } else {
+                return false;
+            }
+        }
+        return true;
+    }
+
     void copyBytes(ByteWriter out) {
         int start = directory.startAt(index);
         out.putRaw(bytes, start - offset, directory.startAt(index + 1) - start);

@@ -125,6 +125,66 @@ class BlockStoreTest {
         }
     }
 
+    /** The seed picks how many keys report, and the values' range, which may be all that ints have. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    void aSlideThatIsSealedAgainAndAgainHasTheBytesOfOneThatIsSortedOnce(int seed) {
+        Random random = new Random(seed);
+        int[] ids = random.ints(0, 14_000)
+                .distinct()
+                .limit(List.of(900, 9_000, 14_000).get(seed % 3))
+                .toArray();
+        int shift = List.of(0, 1, 12, 31).get(seed % 4);
+        ReadingBatch batch = new ReadingBatch(SCHEMA, ids.length);
+        for (int id : ids) {
+            int row = batch.addRow();
+            batch.longs(0)[row] = BlockColumns.startMs(SLIDE) + (id < 5_000 && id % 8 > 0 ? 0 : random.nextInt(1000));
+            for (int column = 2; column < 5; column++) {
+                batch.longs(column)[row] = random.nextInt(3) < column - 2 ? 0 : random.nextInt() >> shift;
+            }
+            store.openOrStart(SLIDE).add(id, batch, row);
+            if (random.nextInt(ids.length) < 6) {
+                var _ = store.preview(SLIDE);
+            }
+        }
+
+        assertThat(store.preview(SLIDE).bytes())
+                .isEqualTo(Block.of(SLIDE, batch, ids).bytes());
+    }
+
+    @Test
+    void aBlockStaysOnTheHeapOnlyWhileItIsSearchedAndHasRoom() {
+        ReadingBatch batch = new ReadingBatch(SCHEMA, 20_000);
+        for (int key = 0; key < 20_000; key++) {
+            int row = batch.addRow();
+            batch.longs(0)[row] = BlockColumns.startMs(SLIDE) + key % 1000;
+            batch.longs(1)[row] = key;
+        }
+        store.addAll(batch);
+        store.closeThrough(SLIDE);
+        store.dropCaches();
+        long blockBytes = log.get(SLIDE).length;
+        ReadingBatch resent = batch.select(new int[] {5, 9_000, 19_999});
+
+        var _ = store.shrinkCachesTo(blockBytes - 1);
+        assertThat(verdictsOf(resent)).hasSize(3).containsOnly(Verdict.DUPLICATE);
+        assertThat(store.shrinkCachesTo(blockBytes - 1)).isLessThan(blockBytes);
+
+        store.dropCaches();
+        var _ = store.shrinkCachesTo(2 * blockBytes);
+        assertThat(verdictsOf(resent)).hasSize(3);
+        log.cutAfter(SLIDE - 1);
+        resent.longs(2)[1]++;
+        for (int later = 1; later < 10; later++) {
+            store.closeThrough(SLIDE + later);
+            assertThat(verdictsOf(resent)).containsExactly(Verdict.DUPLICATE, Verdict.CONFLICT, Verdict.DUPLICATE);
+        }
+        assertThat(store.cachedBytes()).isGreaterThan(blockBytes);
+
+        IntStream.range(10, 13).forEach(later -> store.closeThrough(SLIDE + later));
+        assertThat(store.cachedBytes()).isZero();
+    }
+
     @Test
     void tilesThatWereJustReadAreNotReadAgain() {
         ReadingBatch batch = SampleReadings.of(new Random(1), SCHEMA, 1);
