@@ -1,5 +1,6 @@
 package io.surety.ingest.machine;
 
+import io.surety.storage.block.FirstsSearch;
 import io.surety.ingest.log.NumberedBatch;
 import io.surety.ingest.machine.Ruling.Finding;
 import io.surety.protocol.ReadingBatch;
@@ -20,6 +21,7 @@ final class RepeatSearch {
     private final Tenure tenure;
     private final ReadingBatch batch;
     private final int[] ids;
+    private final FirstsSearch ahead;
     private final long searchedSpills;
     private final @Nullable TopicOrder topics;
 
@@ -42,12 +44,14 @@ final class RepeatSearch {
         this.topics = topics;
         batch = numbered.readings();
         ids = numbered.ids();
+        ahead = store.buffers().of(FirstsSearch.class, FirstsSearch::new);
     }
 
     /** The rows before this one come next. */
     void beginStep(int end) {
         stepEnd = end;
         packedSearch = null;
+        ahead.clear();
     }
 
     /** Null unless the row's identity is among a slide's readings, or may be in a spill that the leader has not searched. */
@@ -55,9 +59,12 @@ final class RepeatSearch {
     Finding lookUp(int row, int id, @Nullable SlideReadings readings) {
         HashKeyTable keys = store.keys();
         long timeMs = batch.longs(batch.schema().timeColumn())[row];
-        if (id == HashKeyTable.ABSENT
-                || readings == null
-                || (!readings.isQuickToSearch(batch) && keys.isAfterNewest(id, timeMs, batch.sequenceOf(row)))) {
+        if (id == HashKeyTable.ABSENT || readings == null) {
+            return null;
+        } else if (readings.isQuickToSearch(batch)) {
+            Verdict saved = readings.compareFirstOf(id, batch, row, stepEnd, ids, ahead);
+            return saved == null ? null : findingOf(saved);
+        } else if (keys.isAfterNewest(id, timeMs, batch.sequenceOf(row))) {
             return null;
         }
         Verdict saved = topics == null ? null : topics.verdictOn(batch, row, store.closedThrough() < tenure.after());
@@ -71,6 +78,10 @@ final class RepeatSearch {
         if (saved == null) {
             return spills.mayHold(StreamSchema.slideOf(timeMs), id, searchedSpills) ? Finding.ELSEWHERE : null;
         }
+        return findingOf(saved);
+    }
+
+    private static Finding findingOf(Verdict saved) {
         return saved == Verdict.DUPLICATE ? Finding.DUPLICATE : Finding.CONFLICT;
     }
 

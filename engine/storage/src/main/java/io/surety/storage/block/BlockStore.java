@@ -480,10 +480,19 @@ public final class BlockStore implements BlockSource {
             int to,
             int[] keyIds,
             ObjIntConsumer<Verdict> onFound) {
-        for (int i = from; i < to; i++) {
-            Verdict verdict = tiles.compare(layout, keyIds[rows[i]], batch, rows[i]);
-            if (verdict != null) {
-                onFound.accept(verdict, rows[i]);
+        FirstsSearch firsts = buffers().of(FirstsSearch.class, FirstsSearch::new);
+        for (int next = from, end = from; next < to; ) {
+            for (firsts.clear(); end < to && !firsts.isFull(); end++) {
+                firsts.add(rows[end], keyIds[rows[end]]);
+            }
+            firsts.search(tiles, layout, batch);
+            for (; next < end; next++) {
+                int row = rows[next];
+                Verdict verdict = firsts.verdictOn(row, keyIds[row]);
+                verdict = verdict != null ? verdict : tiles.compare(layout, keyIds[row], batch, row);
+                if (verdict != null) {
+                    onFound.accept(verdict, row);
+                }
             }
         }
     }

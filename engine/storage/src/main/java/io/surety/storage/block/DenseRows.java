@@ -31,6 +31,8 @@ final class DenseRows {
     /** Sealing a row costs as much as scanning so many. */
     private static final int SCANS_LIKE_SEALING = 64;
 
+    private static final int MOST_ROWS_AHEAD = 256;
+
     private final long slide;
     private final long startMs;
     private final Spares spares;
@@ -201,6 +203,35 @@ final class DenseRows {
         return end;
     }
 
+    /**
+     * As {@link #compare}, for the first of the rows [from, to). Resent rows come together, so it looks for the next ones too.
+     *
+     * @param ahead what has been found for this batch's earlier rows
+     */
+    @Nullable
+    Verdict compareFirstOf(int id, ReadingBatch batch, int from, int to, int[] ids, FirstsSearch ahead) {
+        if (hasKey(id) && sealed.size() > dealt.size() && !ahead.reaches(from)) {
+            ahead.clear();
+            ahead.add(from, id);
+            long[] timesMs = batch.longs(layout.timeColumn());
+            for (int row = from + 1; row < Math.min(to, from + MOST_ROWS_AHEAD) && !ahead.isFull(); row++) {
+                if (timesMs[row] < startMs || timesMs[row] >= startMs + 1000) {
+                    break;
+                } else if (hasKey(ids[row])) {
+                    ahead.add(row, ids[row]);
+                }
+            }
+            ahead.search(cursor(), layout, batch);
+        }
+        Verdict verdict = hasKey(id) ? ahead.verdictOn(from, id) : null;
+        return verdict != null ? verdict : compare(id, batch, from);
+    }
+
+    private Tiles cursor() {
+        cursor = cursor != null ? cursor : sealed.tiles();
+        return cursor;
+    }
+
     /** DUPLICATE or CONFLICT if it holds the identity of a row, otherwise null. */
     @Nullable
     Verdict compare(int id, ReadingBatch batch, int row) {
@@ -210,10 +241,7 @@ final class DenseRows {
         if (scannedRows > (long) SCANS_LIKE_SEALING * size()) {
             var _ = seal();
         }
-        if (cursor == null) {
-            cursor = sealed.tiles();
-        }
-        Verdict verdict = cursor.compare(layout, id, batch, row);
+        Verdict verdict = cursor().compare(layout, id, batch, row);
         if (verdict == null) {
             scannedRows += dealt.rowsIn(id >>> StripeOrder.KEY_BITS);
             verdict = dealt.compare(id, batch, row);

@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import java.util.Objects;
 import io.surety.kernels.Marks;
 import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
@@ -274,6 +275,16 @@ public final class SlideReadings {
     /** Whether {@link #compareLoose} knows all its readings, and asking a key's newest time first would seldom spare a search. */
     public boolean isQuickToSearch(ReadingBatch batch) {
         return dense != null && packed.rows() == 0 && dense.goesByBits(batch);
+    }
+
+    /**
+     * As {@link #compareLoose}, for the first of the rows [from, to), if it {@link #isQuickToSearch}.
+     *
+     * @param ahead serves one batch, whose rows come in order
+     */
+    public @Nullable Verdict compareFirstOf(
+            int keyId, ReadingBatch batch, int from, int to, int[] keyIds, FirstsSearch ahead) {
+        return Objects.requireNonNull(dense).compareFirstOf(keyId, batch, from, to, keyIds, ahead);
     }
 
     /** Whether a {@link PackedSearch} could find anything of a key. */

@@ -25,6 +25,30 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 public final class TileColumn {
     static final int ZEROS = Long.SIZE + 1;
 
+    /** Where a value is among a column's bytes. */
+    static final class Spot {
+        private long base;
+        private int start;
+        private int width;
+        private int index;
+
+        /** Makes it a zero that takes no bytes. */
+        void clear() {
+            base = 0;
+            start = 0;
+            width = 0;
+            index = 0;
+        }
+
+        int firstByte() {
+            return start + (int) ((long) index * width / Byte.SIZE);
+        }
+
+        long read(byte[] bytes) {
+            return width == 0 ? base : base + BitLoops.packedAt(bytes, start, width, index);
+        }
+    }
+
     private final long[] extremes = new long[2];
     private long[] kept = LongArrays.EMPTY_ARRAY;
     private int[] keptInts = IntArrays.EMPTY_ARRAY;
@@ -90,8 +114,8 @@ public final class TileColumn {
         in.skip(BitLoops.packedBytes(others, width));
     }
 
-    /** Skips a column, but for one of its values. */
-    static long get(ByteReader in, int count, int row) {
+    /** Skips a column, and finds where one of its values is. */
+    static void locate(ByteReader in, int count, int row, Spot into) {
         int width = in.getByte();
         int index = row;
         int others = count;
@@ -111,7 +135,13 @@ public final class TileColumn {
         }
         long base = in.getSigned();
         int at = in.skip(BitLoops.packedBytes(others, width));
-        return index < 0 ? 0 : base + BitLoops.packedAt(in.array(), at, width, index);
+        into.clear();
+        if (index >= 0) {
+            into.base = base;
+            into.start = at;
+            into.width = width;
+            into.index = index;
+        }
     }
 
     private boolean mayHaveZeros() {

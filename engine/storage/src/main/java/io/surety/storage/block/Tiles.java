@@ -53,6 +53,7 @@ public final class Tiles {
     private int[] keyIds = IntArrays.EMPTY_ARRAY;
     private int[] places = IntArrays.EMPTY_ARRAY;
     private long[] single = LongArrays.EMPTY_ARRAY;
+    private final TileColumn.Spot spot = new TileColumn.Spot();
     private final NarrowColumn narrow = new NarrowColumn();
     private int narrowed = NONE;
     private boolean fits;
@@ -141,7 +142,7 @@ public final class Tiles {
     public long value(int column, int row) {
         int position = positionOf(column);
         ByteReader in = readerAt(position);
-        long value = has(position, in) ? TileColumn.get(in, size, row) : 0;
+        long value = has(position, in) ? valueIn(in, row) : 0;
         return column == layout.timeColumn() ? BlockColumns.startMs(slide) + value : value;
     }
 
@@ -219,17 +220,50 @@ public final class Tiles {
      */
     @Nullable
     Verdict compare(BlockColumns known, int keyId, ReadingBatch batch, int row) {
-        int word = keyId % KEYS / Long.SIZE;
-        if (!seek(keyId / KEYS) || number() != keyId / KEYS || (present[word] & 1L << keyId) == 0) {
+        int first = seekFirstOf(keyId);
+        if (first < 0) {
             return null;
         }
-        int turns = layout.count() + known.nullables();
+        int turns = turnsOf(known);
         single = LongArrays.grow(single, turns, 0);
-        if (compareMoments(Marks.countBefore(present, keyId % KEYS), turns, batch, row) != 0
-                && !findExtra(keyId % KEYS, turns, batch, row)) {
+        if (compareMoments(first, turns, batch, row) != 0 && !findExtra(keyId % KEYS, turns, batch, row)) {
             return null;
         }
-        return known.compareValues(position -> single[positionOf(known.stored()[position])], batch, row);
+        return compareValues(single, known, batch, row);
+    }
+
+    Verdict compareValues(long[] saved, BlockColumns known, ReadingBatch batch, int row) {
+        return known.compareValues(position -> saved[positionOf(known.stored()[position])], batch, row);
+    }
+
+    /** Moves to a key's tile, and gives the row of its first reading. Negative if it has none. */
+    int seekFirstOf(int keyId) {
+        int key = keyId % KEYS;
+        return seek(keyId / KEYS) && number() == keyId / KEYS && (present[key / Long.SIZE] & 1L << key) != 0
+                ? Marks.countBefore(present, key)
+                : NONE;
+    }
+
+    /** The most columns that a tile has. */
+    int turnsOf(BlockColumns known) {
+        return layout.count() + known.nullables();
+    }
+
+    byte[] bytes() {
+        return bytes;
+    }
+
+    /** Where the first tile with this number or a higher one would be in its {@link #bytes}. */
+    int startOf(int number) {
+        return directory.startAt(directory.indexOf(number)) - offset;
+    }
+
+    int columnsStart() {
+        return columnsStart;
+    }
+
+    int end() {
+        return directory.startAt(index + 1) - offset;
     }
 
     private boolean findExtra(int key, int turns, ReadingBatch batch, int row) {
@@ -252,12 +286,22 @@ public final class Tiles {
     private int compareMoments(int saved, int turns, ReadingBatch batch, int row) {
         ByteReader in = readerAt(0);
         for (int position = 0; position < turns; position++) {
-            single[position] = has(position, in) ? TileColumn.get(in, size, saved) : 0;
+            single[position] = has(position, in) ? valueIn(in, saved) : 0;
         }
-        int byTime = Long.compare(single[layout.timePosition()], layout.millisecondOf(batch, row));
+        return compareMoments(single, batch, row);
+    }
+
+    private long valueIn(ByteReader column, int row) {
+        TileColumn.locate(column, size, row, spot);
+        return spot.read(bytes);
+    }
+
+    /** As a saved reading's time and sequence compare with a row's, given its columns in a tile's order. */
+    int compareMoments(long[] saved, ReadingBatch batch, int row) {
+        int byTime = Long.compare(saved[layout.timePosition()], layout.millisecondOf(batch, row));
         return byTime != 0 || !layout.sequenced()
                 ? byTime
-                : Long.compare(single[layout.valueCount()], batch.sequenceOf(row));
+                : Long.compare(saved[layout.valueCount()], batch.sequenceOf(row));
     }
 
     private int positionOf(int column) {
@@ -328,7 +372,7 @@ public final class Tiles {
 
     /** Whether the tile has a column, given a reader at the end of those before it. */
     private boolean has(int position, ByteReader in) {
-        return position < layout.count() || in.skip(0) < directory.startAt(index + 1) - offset;
+        return position < layout.count() || in.skip(0) < end();
     }
 
     private ByteReader readerAt(int position) {
