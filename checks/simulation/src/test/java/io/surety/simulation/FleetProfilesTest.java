@@ -31,7 +31,7 @@ class FleetProfilesTest {
     private static final int PLUGS = 2_600;
     private static final int SECONDS = 32;
     private static final int RESEND_MS = 400;
-    private static final String OUTLIERS = "WITH plugs AS (SELECT window_end, home, plug, MEDIAN(load) AS own FROM HOP"
+    static final String OUTLIERS = "WITH plugs AS (SELECT window_end, home, plug, MEDIAN(load) AS own FROM HOP"
             + " GROUP BY window_end, home, plug), fleet AS (SELECT window_end, MEDIAN(load) AS usual FROM HOP GROUP BY window_end)"
             + " SELECT home, COUNT(*) FILTER (WHERE own > usual) AS above, COUNT(*) AS plugs"
             + " FROM plugs JOIN fleet USING (window_end) GROUP BY window_end, home";
