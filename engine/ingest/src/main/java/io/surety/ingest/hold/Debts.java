@@ -1,5 +1,7 @@
 package io.surety.ingest.hold;
 
+import io.surety.kernels.Marks;
+import java.util.Arrays;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -36,9 +38,9 @@ public final class Debts {
     /** The same of those that do skip. */
     private final BitSet skipped = new BitSet();
     /** Those that have been silent since a second that has closed, and are not written off. */
-    private final BitSet stopped = new BitSet();
+    private final BitSet stopped;
     /** Those of them whose rhythms are proven. They owe it if the fleet is down by more than chance explains. */
-    private final BitSet inArrears = new BitSet();
+    private final BitSet inArrears;
 
     private final List<Gap> pastFence = new ArrayList<>();
     private final long[] soughtAtHeirs;
@@ -60,11 +62,14 @@ public final class Debts {
         int ids = Math.min(rhythms.idLimit(), store.keys().idLimit());
         keysExamined = Math.max(0, ids - reported);
         long awaitedFrom = Math.clamp(rhythms.writtenOffThrough() + 1, second.since - Turnover.SECONDS, second.since);
-        Long2IntOpenHashMap arrearsBySlide = new Long2IntOpenHashMap();
-        for (int id = here.nextClearBit(0); id < ids; id = here.nextClearBit(id + 1)) {
-            examine(id, rhythms, sightings, awaitedFrom, arrearsBySlide);
+        Search search = new Search(store, sightings, rhythms, awaitedFrom);
+        long[] reporting = Arrays.copyOf(here.toLongArray(), Marks.wordsOf(ids));
+        for (int word = 0; word < reporting.length; word++) {
+            search.examineAll(word, ~reporting[word] & (word < ids / Long.SIZE ? -1 : (1L << ids) - 1));
         }
-        loss = rhythms.turnover().lossBefore(second.since, arrearsBySlide);
+        stopped = BitSet.valueOf(search.stopped);
+        inArrears = BitSet.valueOf(search.inArrears);
+        loss = rhythms.turnover().lossBefore(second.since, search.arrearsBySlide());
         soughtAtHeirs = pastFence.stream()
                 .mapToLong(gap -> sightings.fingerprint(gap.id))
                 .toArray();
@@ -80,34 +85,107 @@ public final class Debts {
         return keysExamined;
     }
 
-    /** For a key that the second lacks. */
-    private void examine(int id, Rhythms rhythms, Sightings sightings, long awaitedFrom, Long2IntOpenHashMap arrears) {
-        long last = rhythms.lastSlide(id);
-        long rhythm = rhythms.of(id);
-        if (last <= second.knownAfter || !Rhythm.isKept(rhythm) || last + Rhythm.shortest(rhythm) > second.slide) {
-            return;
+    /** Goes through the keys that the second lacks. Where keys come and go, most have long been silent, and bitmaps tell that. */
+    private final class Search {
+        private final Sightings sightings;
+        private final Rhythms rhythms;
+        private final long awaitedFrom;
+        /** The keys with a reading that the rhythms have yet to learn. */
+        private final long[] unlearnt;
+        /** Those with one past the second. */
+        private final long[] later;
+
+        private final BitSet inNextSlide;
+        private final long[] stopped;
+        private final long[] inArrears;
+        /** By the first slide that they missed, from {@link #awaitedFrom} on. */
+        private final int[] arrears;
+
+        Search(BlockStore store, Sightings sightings, Rhythms rhythms, long awaitedFrom) {
+            this.sightings = sightings;
+            this.rhythms = rhythms;
+            this.awaitedFrom = awaitedFrom;
+            unlearnt = store.keysPast(rhythms.through());
+            later = store.keysPast(second.slide);
+            inNextSlide = sightings.keysIn(second.slide + 1);
+            stopped = new long[later.length];
+            inArrears = new long[later.length];
+            arrears = new int[(int) (second.since - awaitedFrom)];
         }
-        boolean hadLeft = last + Rhythm.longest(rhythm) < awaitedFrom;
-        if (hadLeft && !sightings.hasReadingPast(id, rhythms.through())) {
-            return;
-        }
-        long oldest = Math.max(rhythms.through() + 1, second.slide - Rhythm.tolerated(rhythm));
-        long from = Math.max(last, sightings.last(id, oldest, second.slide - 1));
-        long missed = from + Rhythm.longest(rhythm);
-        long dueAgain = Math.max(from + Rhythm.tolerated(rhythm), second.slide + Rhythm.longest(rhythm) - 1);
-        if (missed >= second.since) {
-            follow(id, from, rhythm, sightings);
-        } else if (hadLeft) {
-            // It has come on again in an open second, which the rhythms have yet to learn.
-            undecided.set(id);
-        } else if (from + Rhythm.tolerated(rhythm) <= second.fence
-                && !mayHaveBeenRefused(from, second.slide)
-                && sightings.next(id, second.slide, dueAgain) > dueAgain) {
-            stopped.set(id);
-            if (Rhythm.isProven(rhythm)) {
-                inArrears.set(id);
-                arrears.addTo(missed, 1);
+
+        void examineAll(int word, long keys) {
+            for (long bits = keys; bits != 0; bits &= bits - 1) {
+                examine(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
             }
+        }
+
+        private void examine(int id) {
+            long last = rhythms.lastSlide(id);
+            long rhythm = rhythms.of(id);
+            if (last <= second.knownAfter || !Rhythm.isKept(rhythm) || last + Rhythm.shortest(rhythm) > second.slide) {
+                return;
+            }
+            boolean hadLeft = last + Rhythm.longest(rhythm) < awaitedFrom;
+            long from = last;
+            if ((unlearnt[id >>> 6] & 1L << id) != 0) {
+                long oldest = Math.max(rhythms.through() + 1, second.slide - Rhythm.tolerated(rhythm));
+                from = Math.max(last, sightings.last(id, oldest, second.slide - 1));
+            } else if (hadLeft) {
+                return;
+            }
+            if (from + Rhythm.longest(rhythm) >= second.since) {
+                follow(id, from, rhythm);
+            } else if (hadLeft) {
+                // It has come on again in an open second, which the rhythms have yet to learn.
+                undecided.set(id);
+            } else {
+                noteIfStopped(id, from, rhythm);
+            }
+        }
+
+        private void noteIfStopped(int id, long from, long rhythm) {
+            long lastTolerated = from + Rhythm.tolerated(rhythm);
+            long dueAgain = Math.max(lastTolerated, second.slide + Rhythm.longest(rhythm) - 1);
+            if (lastTolerated <= second.fence && !mayHaveBeenRefused(from, second.slide) && next(id, dueAgain) > dueAgain) {
+                stopped[id >>> 6] |= 1L << id;
+                if (Rhythm.isProven(rhythm)) {
+                    inArrears[id >>> 6] |= 1L << id;
+                    arrears[(int) (from + Rhythm.longest(rhythm) - awaitedFrom)]++;
+                }
+            }
+        }
+
+        /** For a key whose gap covers the second. */
+        private void follow(int id, long from, long rhythm) {
+            long due = from + Rhythm.shortest(rhythm);
+            long lastTolerated = from + Rhythm.tolerated(rhythm);
+            if (due > second.slide || mayHaveBeenRefused(due, lastTolerated)) {
+                return;
+            }
+            long next = next(id, lastTolerated);
+            if (next == Long.MAX_VALUE && lastTolerated > second.fence) {
+                pastFence.add(new Gap(id, sightings.fingerprint(id, 1), from, rhythm));
+                undecided.set(id);
+            } else if (owes(id, from, rhythm, next)) {
+                charge(id, sightings.fingerprint(id, 1), rhythm);
+            }
+        }
+
+        /** As {@link Sightings#next}, past the second. */
+        private long next(int id, long through) {
+            return (later[id >>> 6] & 1L << id) != 0 || inNextSlide.get(id)
+                    ? sightings.firstIn(id, second.slide, through)
+                    : Long.MAX_VALUE;
+        }
+
+        Long2IntOpenHashMap arrearsBySlide() {
+            Long2IntOpenHashMap bySlide = new Long2IntOpenHashMap();
+            for (int index = 0; index < arrears.length; index++) {
+                if (arrears[index] > 0) {
+                    bySlide.put(awaitedFrom + index, arrears[index]);
+                }
+            }
+            return bySlide;
         }
     }
 
@@ -175,22 +253,6 @@ public final class Debts {
     private boolean mayHaveBeenRefused(long first, long last) {
         Long refusing = second.full.isEmpty() ? null : second.full.ceiling(first);
         return refusing != null && refusing <= last;
-    }
-
-    /** For a key whose gap covers the second. */
-    private void follow(int id, long from, long rhythm, Sightings sightings) {
-        long due = from + Rhythm.shortest(rhythm);
-        long lastTolerated = from + Rhythm.tolerated(rhythm);
-        if (due > second.slide || mayHaveBeenRefused(due, lastTolerated)) {
-            return;
-        }
-        long next = sightings.next(id, second.slide, lastTolerated);
-        if (next == Long.MAX_VALUE && lastTolerated > second.fence) {
-            pastFence.add(new Gap(id, sightings.fingerprint(id, 1), from, rhythm));
-            undecided.set(id);
-        } else if (owes(id, from, rhythm, next)) {
-            charge(id, sightings.fingerprint(id, 1), rhythm);
-        }
     }
 
     /** If a key does not, it notes what else its gap says. */

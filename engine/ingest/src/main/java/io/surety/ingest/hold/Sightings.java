@@ -107,9 +107,11 @@ public final class Sightings {
 
     /** A key's first slide in (after, through]; else some later slide if it has one past those, or Long.MAX_VALUE. */
     long next(int id, long after, long through) {
-        if (!keysIn(after + 1).get(id) && !hasReadingPast(id, after)) {
-            return Long.MAX_VALUE;
-        }
+        return keysIn(after + 1).get(id) || hasReadingPast(id, after) ? firstIn(id, after, through) : Long.MAX_VALUE;
+    }
+
+    /** A key's first slide in (after, through], or else the slide past those. */
+    long firstIn(int id, long after, long through) {
         long slide = after + 1;
         while (slide <= through && !keysIn(slide).get(id)) {
             slide++;
