@@ -19,9 +19,9 @@ import org.junit.jupiter.api.Test;
 /** As {@link CostsTest}, for the disks under a fleet that skips, straggles, resends and keeps no order. */
 class WildCostsTest {
     private static final int NODES = 3;
-    private static final int PLUGS = 120_000;
+    private static final int PLUGS = 100_000;
     private static final int TICK_MS = 100;
-    private static final int SECONDS = 20;
+    private static final int SECONDS = 12;
 
     private final Homes homes = new Homes(1, NODES);
     private long saved;
@@ -29,7 +29,7 @@ class WildCostsTest {
 
     @Test
     void aReadingTakesFewBytesWrittenAndRead() {
-        homes.apply(", partitions: 1", Homes.task("outliers", FleetProfilesTest.OUTLIERS, ""));
+        homes.apply("", Homes.task("outliers", FleetProfilesTest.OUTLIERS, ""));
         long start = homes.now() + 1;
         Trace trace = Trace.of(new TraceSpec(1, Profile.WILD, PLUGS / 6, PLUGS, start));
         Schedule schedule = new Schedule(trace, Profile.WILD.delivery(), 200, start, Long.MAX_VALUE);
@@ -42,14 +42,13 @@ class WildCostsTest {
 
         double copies = (double) saved * NODES;
         assertThat(saved).isGreaterThan(PLUGS / 2 * SECONDS);
-        assertThat(repeated).isGreaterThan(saved / 25);
-        System.out.println("COSTS " + (sum(SimulatedDisk::bytesWritten) - writtenBefore) / copies + " " + (sum(SimulatedDisk::bytesRead) - readBefore) / copies);
+        assertThat(repeated).isGreaterThan(saved / 40);
         assertThat((sum(SimulatedDisk::bytesWritten) - writtenBefore) / copies)
                 .as("bytes written for a reading at a node")
-                .isLessThan(99);
+                .isLessThan(10.0);
         assertThat((sum(SimulatedDisk::bytesRead) - readBefore) / copies)
                 .as("bytes read for a reading at a node")
-                .isLessThan(999);
+                .isLessThan(12.3);
     }
 
     private void send(Trace trace, Schedule schedule) {
@@ -61,8 +60,11 @@ class WildCostsTest {
                 Parcel parcel = schedule.next();
                 var _ = trace.addReadings(parcel.second(), parcel.fromPlug(), parcel.toPlug(), batch);
             }
-            if (batch.size() > 0) {
-                var _ = homes.cluster.gateway(0).ingest(route.id(), 0, batch.encode()).thenAccept(this::count);
+            for (ReadingBatch.Part part : route.split(batch)) {
+                var _ = homes.cluster
+                        .gateway(0)
+                        .ingest(route.id(), part.partition(), part.readings().encode())
+                        .thenAccept(this::count);
             }
         }
     }

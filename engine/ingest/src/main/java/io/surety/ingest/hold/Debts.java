@@ -1,12 +1,12 @@
 package io.surety.ingest.hold;
 
 import io.surety.kernels.Marks;
-import java.util.Arrays;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -146,7 +146,9 @@ public final class Debts {
         private void noteIfStopped(int id, long from, long rhythm) {
             long lastTolerated = from + Rhythm.tolerated(rhythm);
             long dueAgain = Math.max(lastTolerated, second.slide + Rhythm.longest(rhythm) - 1);
-            if (lastTolerated <= second.fence && !mayHaveBeenRefused(from, second.slide) && next(id, dueAgain) > dueAgain) {
+            if (lastTolerated <= second.fence
+                    && !mayHaveBeenRefused(from, second.slide)
+                    && next(id, dueAgain) > dueAgain) {
                 stopped[id >>> 6] |= 1L << id;
                 if (Rhythm.isProven(rhythm)) {
                     inArrears[id >>> 6] |= 1L << id;

@@ -1,12 +1,12 @@
 package io.surety.ingest.machine;
 
-import io.surety.storage.block.FirstsSearch;
 import io.surety.ingest.log.NumberedBatch;
 import io.surety.ingest.machine.Ruling.Finding;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.storage.block.BlockStore;
+import io.surety.storage.block.FirstsSearch;
 import io.surety.storage.block.HashKeyTable;
 import io.surety.storage.block.PackedSearch;
 import io.surety.storage.block.SlideReadings;

@@ -1,6 +1,5 @@
 package io.surety.storage.block;
 
-import java.util.Objects;
 import io.surety.kernels.Marks;
 import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
@@ -12,6 +11,7 @@ import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
