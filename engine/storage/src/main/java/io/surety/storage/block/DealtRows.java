@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DealtRows {
     private static final int CHUNK_ROWS = 256;
+    private static final int FEWEST_ROWS_A_RUN = 8;
     private static final int PILE_BYTES = 64;
 
     private final BlockColumns layout;
@@ -75,6 +76,10 @@ final class DealtRows {
     /** Adds the first rows of some planes, which are wide only if it is. It is quickest if those of a stripe are adjacent. */
     void add(RowPlanes rows, int count) {
         int[] stamps = rows.stamps();
+        if (!wide && count > 0 && runsAreShort(stamps, count)) {
+            addEach(rows, count);
+            return;
+        }
         fetchTops(stamps, count);
         for (int row = 0, end; row < count; row = end) {
             int stripe = StripeOrder.stripeOf(stamps[row]);
@@ -90,6 +95,28 @@ final class DealtRows {
                 }
             }
             heights[stripe] += end - row;
+        }
+        size += count;
+    }
+
+    /** As in a batch of one of many gateways, or one in no order. */
+    private static boolean runsAreShort(int[] stamps, int count) {
+        int stripes = Math.abs(StripeOrder.stripeOf(stamps[count - 1]) - StripeOrder.stripeOf(stamps[0]));
+        return count < FEWEST_ROWS_A_RUN * (1 + stripes);
+    }
+
+    /** No branch depends on where a run ends. */
+    private void addEach(RowPlanes rows, int count) {
+        int[] stamps = rows.stamps();
+        for (int row = 0; row < count; row++) {
+            int stripe = StripeOrder.stripeOf(stamps[row]);
+            int at = rowsIn(stripe) & (CHUNK_ROWS - 1);
+            int[] chunk = at == 0 ? newTop(stripe) : tops[stripe];
+            heights[stripe]++;
+            chunk[at] = stamps[row];
+            for (int position = 0; position < positions; position++) {
+                chunk[lowsAt(position) + at] = rows.lows(position)[row];
+            }
         }
         size += count;
     }
