@@ -14,6 +14,7 @@ final class RowPage {
     /** Steps that a processor can foresee let it fetch ahead, where a binary search would wait for each miss. */
     static final int STRIDE = 8;
 
+    private static final int LINE_BYTES = 64;
     private static final int OBJECT_BYTES = 40;
     private static final int SPARE_ROWS = 8;
 
@@ -79,6 +80,15 @@ final class RowPage {
             }
         }
         return slot;
+    }
+
+    /** Loads its numbers into the cache, and returns something that depends on them. */
+    int fetch(int mostBytes) {
+        int sum = 0;
+        for (int at = 0; at < Math.min(mostBytes, numbers.length); at += LINE_BYTES) {
+            sum += numbers[at];
+        }
+        return sum;
     }
 
     /** Copies a slot into a row of blank rows. */

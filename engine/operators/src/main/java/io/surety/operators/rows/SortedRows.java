@@ -21,6 +21,9 @@ final class SortedRows {
      */
     record Outcome(int[] altered, int alteredCount, boolean[] isNew, Rows before) {}
 
+    private static final int PAGES_A_FETCH = 16;
+    private static final int MOST_FETCHED_BYTES = 4096;
+
     private final int keyCount;
     /** None is empty. */
     private final List<RowPage> pages = new ArrayList<>();
@@ -28,6 +31,11 @@ final class SortedRows {
     private RowLayout layout = RowLayout.NONE;
     private int size;
     private long pageBytes;
+
+    /** Only stops the compiler from dropping a fetch. */
+    @SuppressWarnings({"unused", "UnusedVariable"})
+    private int fetched;
+
     // Where the last search ended: at the key, or at the place where it belongs.
     private int pageAt;
     private int slotAt;
@@ -61,8 +69,13 @@ final class SortedRows {
         int[] altered = new int[rows.size()];
         int count = 0;
         RowPage open = null;
-        for (int row = 0; row < rows.size(); row++) {
+        for (int row = 0, firstPage = 0, fetchedTo = 0; row < rows.size(); row++) {
             isNew[row] = !seek(rows, row);
+            firstPage = row == 0 ? pageAt : firstPage;
+            // It pays only if most pages are visited.
+            if (row >= PAGES_A_FETCH && pageAt + 2 >= fetchedTo && pageAt - firstPage <= 2 * row) {
+                fetchedTo = fetchFrom(Math.max(fetchedTo, pageAt + 1));
+            }
             if (isNew[row] && (pages.isEmpty() || pages.get(pageAt).size() == RowPage.MOST_ROWS)) {
                 open = turnTo(null, open);
                 makeRoom(rows.size() - row);
@@ -83,6 +96,20 @@ final class SortedRows {
         }
         var _ = turnTo(null, open);
         return new Outcome(altered, count, isNew, before);
+    }
+
+    /** A search would wait for each of a page's cache misses in turn. Returns the first page that it has left. */
+    private int fetchFrom(int first) {
+        int end = Math.min(pages.size(), first + PAGES_A_FETCH);
+        int sum = 0;
+        for (int page = first; page < end; page++) {
+            sum += pages.get(page).fetch(1);
+        }
+        for (int page = first; page < end; page++) {
+            sum += pages.get(page).fetch(MOST_FETCHED_BYTES);
+        }
+        fetched = sum;
+        return first + PAGES_A_FETCH;
     }
 
     /** Removes the rows that have the keys of these, and returns them. */
