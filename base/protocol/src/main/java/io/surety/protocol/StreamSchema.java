@@ -179,6 +179,15 @@ public record StreamSchema(
         return Math.floorDiv(clockMs - latenessMs, 1000);
     }
 
+    public boolean hasText() {
+        for (Column column : columns) {
+            if (column.type().kind() == ColumnType.Kind.VARCHAR) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** The indexes of the VARCHAR columns. */
     public int[] textColumns() {
         return IntStream.range(0, columns.size())

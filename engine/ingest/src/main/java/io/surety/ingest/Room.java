@@ -108,9 +108,7 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
     /** The most that a key takes in its partition. */
     public static int bytesPerKey(StreamSchema schema) {
         int numbers = schema.keyColumns().size() + (schema.sequenceColumn() < 0 ? 1 : 2);
-        return schema.textColumns().length > 0
-                ? BYTES_PER_TEXT_KEY
-                : BYTES_OF_ANY_KEY + BYTES_PER_KEYS_NUMBER * numbers;
+        return schema.hasText() ? BYTES_PER_TEXT_KEY : BYTES_OF_ANY_KEY + BYTES_PER_KEYS_NUMBER * numbers;
     }
 
     /** The size that spilling goes by. */
