@@ -36,3 +36,4 @@ So a replica that is catching up now keeps only the shortest pause, and the send
 ## What stands in the way
 
 The target is 80% of the slower of disk and network. On a fast disk the receiver's two cores bind first: 2.5 ms a MB went to its compilers, 2.4 to its workers, and 1.4 to its main loop and forces. At 1,700 MB/s they would have 1.2 ms in all.
+The table was made before the pause was last shortened.

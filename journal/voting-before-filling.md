@@ -32,3 +32,8 @@ Forty seeds of restarts, emptied disks, pauses and splits lost nothing. There th
 
 A partition still has one move at a time. One that has lost two copies gets its fourth voter at once, and its fifth only when the fourth is whole.
 A node also fills four copies at once, and a fifth waits for its vote. Value ranges have no votes, and the control group's copies still vote only once they are whole.
+
+## The first second of a rebuild
+
+Four nodes and their sender shared three busy cores, with 60,000 plugs and no AOT cache, and one node was frozen. All 24 copies voted within 4 s of the decision, and were whole within 6. No answer was wrong.
+But the close after the decision took 1,801 and 779 ms in two runs, and 568 in one run of the build before. The simulation shows no wait there, so it is probably cold code and snapshots on full cores. It was not traced.

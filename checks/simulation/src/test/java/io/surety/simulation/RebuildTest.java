@@ -46,6 +46,19 @@ class RebuildTest {
     }
 
     @Test
+    void noResultWaitsForTheRebuildOfAFrozenNode() {
+        LiveCluster live = start(1, 4);
+        live.simulation.await(live.cluster.gateway(3).survive(new Redundancy(1, 3, 30)));
+        live.cluster.machine(1).pause(100_000);
+        live.run(20);
+
+        List<Long> delaysMs = live.delaysMs("t", () -> live.run(30));
+
+        assertThat(live.placements()).noneMatch(nodes -> nodes.contains("n2"));
+        assertThat(delaysMs.stream().skip(3)).hasSizeGreaterThan(25).allMatch(delayMs -> delayMs < 100);
+    }
+
+    @Test
     void aRebuildBeginsOnTimeHoweverOftenTheControllerChanges() {
         LiveCluster live = start(1, 8);
         live.cluster.machine(6).kill();
