@@ -1,5 +1,6 @@
 package io.surety.cli;
 
+import java.nio.file.Path;
 import io.surety.bench.Settings;
 import io.surety.bench.events.Events;
 import io.surety.bench.events.Grounds;
@@ -41,8 +42,11 @@ final class EventOptions {
     @Option(names = "--disk-mib", paramLabel = "N", description = "What each node's disk can write in a second.")
     private int diskMib = 0;
 
+    @Option(names = "--next-launcher", paramLabel = "FILE", description = "The `surety` of a release to upgrade to.")
+    private @Nullable Path nextLauncher;
+
     Grounds grounds(int nodes) throws InterruptedException {
-        return new Grounds(new Grounds.Plan(nodes, zones, Duration.ofMillis(roundTripMs), diskMib));
+        return new Grounds(new Grounds.Plan(nodes, zones, Duration.ofMillis(roundTripMs), diskMib), nextLauncher);
     }
 
     Events events(Grounds grounds, Settings settings) {

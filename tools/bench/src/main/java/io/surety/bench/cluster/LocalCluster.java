@@ -1,5 +1,8 @@
 package io.surety.bench.cluster;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
 import java.io.IOException;
@@ -48,6 +51,8 @@ public final class LocalCluster implements AutoCloseable {
     private final Thread exitHook = new Thread(this::killForGood, "local-cluster-exit");
     private final List<Process> children = new ArrayList<>();
     private final List<ProcessHandle> running = new ArrayList<>();
+    private final Map<Integer, List<String>> otherReleases = new HashMap<>();
+    private List<String> ownRelease = List.of();
     private List<Node> nodes = List.of();
     private boolean closed;
 
@@ -209,6 +214,18 @@ public final class LocalCluster implements AutoCloseable {
         running.forEach(process -> process.onExit().join());
     }
 
+    /**
+     * Asks a node to stop, and starts it again. Only for a cluster from {@link #form}.
+     *
+     * @param surety the command line that it runs from now on; null for the one that it was formed with
+     */
+    public synchronized void restartOn(int node, @Nullable List<String> surety) throws IOException {
+        running.get(node).destroy();
+        running.get(node).onExit().join();
+        otherReleases.compute(node, (_, _) -> surety);
+        restart(node);
+    }
+
     /** Starts a node that was killed. It serves some time later. */
     public synchronized void restart(int node) throws IOException {
         requireDead(node);
@@ -247,11 +264,18 @@ public final class LocalCluster implements AutoCloseable {
     private ProcessHandle launch(int node) throws IOException {
         List<String> command = new ArrayList<>(pinning.isEmpty() ? List.of() : pinning.get(node));
         command.addAll(nodes.get(node).command());
+        List<String> other = otherReleases.get(node);
+        if (other != null) {
+            int start = Collections.indexOfSubList(command, ownRelease);
+            command.subList(start, start + ownRelease.size()).clear();
+            command.addAll(start, other);
+        }
         return spawn(command, dir.resolve(nodes.get(node).id() + ".log")).toHandle();
     }
 
     private void init(List<String> surety, List<Machine> machines, boolean tls)
             throws IOException, InterruptedException {
+        ownRelease = surety;
         nodes = IntStream.range(0, machines.size())
                 .mapToObj(node -> describe(surety, machines, node, tls))
                 .toList();

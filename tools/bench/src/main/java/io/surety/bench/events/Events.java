@@ -76,6 +76,7 @@ public final class Events implements Ordeal {
             throws IOException, InterruptedException {
         ClusterApi api = cluster.api().withPatience(Site.PATIENCE);
         SplittableRandom random = new SplittableRandom(settings.seed());
+        Rollout rollout = new Rollout(cluster, api, grounds, recovery);
         for (int event = 0; event < settings.faults(); event++) {
             int place = event % runnable.size();
             Kind kind = runnable.get(place);
@@ -85,8 +86,8 @@ public final class Events implements Ordeal {
             int node = kind == Kind.CUT_OFF
                     ? victims.ofSubscribers(grounds.network())
                     : victims.leader((event / runnable.size() + place) % 2 == 0);
-            List<Integer> struck = struck(kind, node);
-            Fault fault = prepare(kind, struck, cluster, api, phases);
+            List<Integer> struck = kind.need == Kind.Need.NEXT_RELEASE ? rollout.nodesOf(kind, node) : struck(kind, node);
+            Fault fault = prepare(kind, struck, cluster, api, phases, rollout);
             Phases.awaitClose(random);
             phases.begin(kind.toString());
             long beganMs = System.currentTimeMillis();
@@ -107,7 +108,7 @@ public final class Events implements Ordeal {
     }
 
     private List<Kind> wanted() {
-        return script.kinds() == null ? List.of(Kind.values()) : script.kinds();
+        return script.kinds() == null ? Kind.usual() : script.kinds();
     }
 
     /** With no zones, each node is one. */
@@ -123,7 +124,7 @@ public final class Events implements Ordeal {
                 .toList();
     }
 
-    private Fault prepare(Kind kind, List<Integer> struck, LocalCluster cluster, ClusterApi api, Phases phases) {
+    private Fault prepare(Kind kind, List<Integer> struck, LocalCluster cluster, ClusterApi api, Phases phases, Rollout rollout) {
         int node = struck.getFirst();
         return switch (kind) {
             case FREEZE -> time -> cluster.pause(struck, time);
@@ -149,6 +150,9 @@ public final class Events implements Ordeal {
                     cluster.killAll();
                     restart(cluster, struck);
                 };
+            case UPGRADE -> _ -> rollout.finish(struck);
+            case STEP_FORWARD -> _ -> rollout.forward(node);
+            case STEP_BACK -> _ -> rollout.back(node);
             case TASKS ->
                 time -> {
                     NewTasks tasks = new NewTasks(api, script.newTasks());

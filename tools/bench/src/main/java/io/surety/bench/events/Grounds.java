@@ -39,11 +39,18 @@ public final class Grounds {
 
     private final Plan plan;
     private final boolean hasCompiler;
+    private final @Nullable Path nextLauncher;
     private @Nullable Network network;
     private @Nullable Disks disks;
 
     public Grounds(Plan plan) throws InterruptedException {
+        this(plan, null);
+    }
+
+    /** With the {@code surety} of a later release, if there is one to upgrade to. */
+    public Grounds(Plan plan, @Nullable Path nextLauncher) throws InterruptedException {
         this.plan = plan;
+        this.nextLauncher = nextLauncher;
         hasCompiler = Disks.canBeMade();
         require(plan.roundTrip().isPositive() ? Kind.Need.NETWORK : Kind.Need.NOTHING, "a round trip");
         require(plan.diskMib() > 0 ? Kind.Need.DISKS : Kind.Need.NOTHING, "a limit on disks");
@@ -74,6 +81,7 @@ public final class Grounds {
     boolean has(Kind.Need need) {
         return switch (need) {
             case NOTHING -> true;
+            case NEXT_RELEASE -> nextLauncher != null;
             case DISKS -> hasCompiler;
             case NETWORK -> Isolation.isInside();
         };
@@ -83,6 +91,10 @@ public final class Grounds {
         if (!has(need)) {
             throw new IllegalArgumentException(purpose + " needs " + need.what);
         }
+    }
+
+    List<String> nextRelease() {
+        return List.of(Objects.requireNonNull(nextLauncher).toAbsolutePath().toString());
     }
 
     Network network() {

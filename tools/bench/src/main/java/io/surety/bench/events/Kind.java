@@ -1,5 +1,7 @@
 package io.surety.bench.events;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.Locale;
 
 /** What can happen to a cluster in an ordinary week. */
@@ -23,6 +25,12 @@ public enum Kind {
     EMPTY_DISK(Need.NOTHING),
     /** Medians with different filters are applied, and later deleted. */
     TASKS(Need.NOTHING),
+    /** Each node in turn is restarted on the next release, and the upgrade is finalized. */
+    UPGRADE(Need.NEXT_RELEASE),
+    /** One more node is restarted on the next release. */
+    STEP_FORWARD(Need.NEXT_RELEASE),
+    /** The node that has run the next release for longest goes back. */
+    STEP_BACK(Need.NEXT_RELEASE),
     /** Every node is stopped with SIGTERM, and started again. */
     RESTART_ALL(Need.NOTHING),
     /** The same with SIGKILL. */
@@ -30,6 +38,7 @@ public enum Kind {
 
     enum Need {
         NOTHING(""),
+        NEXT_RELEASE("--next-launcher"),
         DISKS("Linux and a C compiler"),
         NETWORK("root on Linux, iproute2 and nftables");
 
@@ -44,6 +53,13 @@ public enum Kind {
 
     Kind(Need need) {
         this.need = need;
+    }
+
+    /** The steps make sense only in an order that someone has chosen. */
+    static List<Kind> usual() {
+        return Stream.of(values())
+                .filter(kind -> kind != STEP_FORWARD && kind != STEP_BACK)
+                .toList();
     }
 
     @Override
