@@ -27,6 +27,7 @@ import io.surety.control.history.Witness;
 import io.surety.control.view.ControlView;
 import io.surety.control.view.Upgrades;
 import io.surety.dataflow.feed.FeedStore;
+import io.surety.dataflow.host.CrossCheck;
 import io.surety.dataflow.host.Guards;
 import io.surety.dataflow.host.Lacks;
 import io.surety.dataflow.host.OperatorHeap;
@@ -100,7 +101,8 @@ final class Member {
                 new PartitionHeap(links, control),
                 new OperatorHeap(platform),
                 new Guards(platform),
-                new Lacks());
+                new Lacks(),
+                new CrossCheck(links, control, pace));
         this.requests = new ClientRequests(services);
         this.webhookProgress = new WebhookProgress(services);
         this.upgrades = new Upgrades(links, control);

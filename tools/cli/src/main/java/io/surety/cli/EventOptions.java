@@ -1,11 +1,11 @@
 package io.surety.cli;
 
-import java.nio.file.Path;
 import io.surety.bench.Settings;
 import io.surety.bench.events.Events;
 import io.surety.bench.events.Grounds;
 import io.surety.bench.events.Kind;
 import io.surety.client.ClusterApi;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -96,8 +96,12 @@ public final class Main {
         boolean help;
     }
 
+    static String version() {
+        return String.valueOf(Main.class.getPackage().getImplementationVersion());
+    }
+
     private static CommandLine configured(CommandLine line) {
-        line.getCommandSpec().version("surety " + Main.class.getPackage().getImplementationVersion());
+        line.getCommandSpec().version("surety " + version());
         return line.registerConverter(Path.class, LocalPaths::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((failure, command, parsed) -> {

@@ -2,6 +2,7 @@ package io.surety.cli;
 
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
+import io.surety.api.Release;
 import io.surety.api.WrongStartException;
 import io.surety.cli.local.NodePorts;
 import io.surety.cli.train.SelfTraining;
@@ -113,7 +114,8 @@ final class NodeCommand implements Callable<Integer> {
                 new InetSocketAddress(listenAddress, ports.peer()),
                 secrets == null ? null : secrets.peers(),
                 cause -> halt(cause, log));
-        Node node = start(platform, new NodeSettings(address, seeds, Server.replanner()));
+        Node node = start(
+                platform, new NodeSettings(address, seeds, Server.replanner()).running(Release.named(Main.version())));
         stop.complete(() -> leave(node, platform));
         Access access = secrets == null ? Access.OPEN : secrets.clients();
         Server server = Server.start(node, access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());

@@ -21,4 +21,9 @@ public record Duty(
         boolean first,
         boolean lightened,
         boolean stores,
-        List<String> copiesFrom) {}
+        List<String> copiesFrom) {
+    /** For a replica that may no longer compute. */
+    Duty storing(List<String> peers) {
+        return new Duty(priority, through, pending, inTransit, false, lightened, true, peers);
+    }
+}

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * An operator that runs beside a partition and writes a feed. Its replicas write the same bytes, so one that cannot go on
  * from where it is starts afresh at the slide that its peers are known to hold, and copies what lies between.
  */
-public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.Producer, Pacer.Producer {
+public final class FeedPart
+        implements Site<Operator>, Feed.Owner, OutputCopier.Producer, Pacer.Producer, Examination.Subject {
     /** A restart then replays about a twentieth of what a load would read. */
     private static final int CHECKPOINTS_PER_WINDOW = 24;
 
@@ -35,17 +36,27 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     private final OutputGate gate;
     private final CheckpointFile checkpoints;
     private final OperatorHost<Operator> host;
+    private final Examination examination;
+    private final Lacks.Note dispute;
     private volatile Duty duty;
+    private Copiers copiers = new Copiers();
     private long startedAt;
     private long lastSafe = Long.MIN_VALUE;
     private boolean caughtUp;
     private boolean restoring;
     private boolean metHole;
+    private boolean deleted;
 
     /** The only replica that computed in an overload, until this one has loaded again or that one has failed. */
     private @Nullable String soleSource;
 
     private boolean standsIn;
+
+    /** Why it computes no more in this run. */
+    private @Nullable String outvoted;
+
+    /** Why it computes nothing for now. */
+    private @Nullable String disputed;
 
     /** Nothing runs before the first {@link #update}. */
     public FeedPart(
@@ -70,6 +81,9 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
                 history().slides() / CHECKPOINTS_PER_WINDOW,
                 saved -> new ByteReader(saved).getSigned());
         host.keepCheckpointsIn(checkpoints);
+        this.examination = new Examination(node.links().platform(), loop.upkeep(), id, job.work(), this);
+        this.dispute = node.lacks().note(job.ownerId());
+        node.crossCheck().add(examination);
         startAt(resumePoint());
     }
 
@@ -78,7 +92,9 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     }
 
     /** @param beside those of all parts at this replica */
-    public void update(Duty newer, Copiers beside) {
+    public void update(Duty ordered, Copiers beside) {
+        Duty newer = outvoted == null ? ordered : ordered.storing(peers());
+        copiers = beside;
         boolean promoted = duty.pending() && !newer.pending();
         duty = newer;
         if (promoted) {
@@ -99,6 +115,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
 
     /** For when the partition's key table has been replaced. */
     public void restart() {
+        examination.forget();
         startAt(resumePoint());
         wake();
     }
@@ -119,6 +136,9 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
 
     /** Why this replica is not yet current, or null. */
     public @Nullable String waitingFor(String name) {
+        if (outvoted != null || disputed != null) {
+            return outvoted != null ? outvoted : disputed;
+        }
         if (duty.pending()) {
             return null;
         }
@@ -149,7 +169,33 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         host.delete();
         copier.stop();
         gate.idle();
+        deleted = true;
+        node.crossCheck().remove(examination);
+        dispute.set(null);
         feed.delete();
+    }
+
+    @Override
+    public void outvoted(long agreedThrough, @Nullable String why) {
+        if (!deleted) {
+            outvoted = outvoted == null ? why : outvoted;
+            feed.log().cutAfter(agreedThrough);
+            checkpoints.clear();
+            startAt(resumePoint());
+            update(duty, copiers);
+        }
+    }
+
+    @Override
+    public void disputed(@Nullable String why) {
+        if (!deleted) {
+            disputed = why;
+            dispute.set(
+                    why == null
+                            ? null
+                            : "two replicas that differ on " + feed.id() + "; their nodes' status says more");
+            wake();
+        }
     }
 
     @Override
@@ -179,6 +225,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     public void copied(Span copy) {
         startAt(copy.through());
         feed.append(copy);
+        examine(copy, false);
     }
 
     @Override
@@ -237,12 +284,13 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
                 || (slides.through() >= partition.closedThrough()
                         && !host.edges().orElseThrow().allReachPast(slides.through()));
         feed.append(slides);
+        examine(slides, true);
         Milestone.ROWS_MADE.passed(node.links(), feed.id(), slides.through());
     }
 
     @Override
     public boolean mayRun() {
-        if (copier.copying()) {
+        if (copier.copying() || disputed != null) {
             return false;
         }
         if (finished()) {
@@ -290,6 +338,19 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         startAt(resumePoint());
     }
 
+    /** Nobody reads the rows of a child that is being prepared. */
+    private void examine(Span slides, boolean computed) {
+        if (!duty.pending()) {
+            examination.note(slides, computed);
+        }
+    }
+
+    private List<String> peers() {
+        return node.directory().replicas(feed.id()).stream()
+                .filter(peer -> !peer.equals(node.links().self()))
+                .toList();
+    }
+
     /** Loading in the background can take minutes on a busy node, and without that replica results wait for it. */
     private void watchSoleSource() {
         if (!restoring) {
@@ -310,6 +371,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
             if (mark.safe() < lastSafe && resumePoint() < writtenThrough()) {
                 startAt(resumePoint());
                 checkpoints.clear();
+                examination.forget();
             }
             lastSafe = mark.safe();
         }

@@ -6,4 +6,10 @@ import io.surety.mesh.Links;
 
 /** What the hosts of one node share. */
 public record Hosting(
-        Links links, FeedStore feeds, FeedDirectory directory, OperatorHeap heap, Guards guards, Lacks lacks) {}
+        Links links,
+        FeedStore feeds,
+        FeedDirectory directory,
+        OperatorHeap heap,
+        Guards guards,
+        Lacks lacks,
+        CrossCheck crossCheck) {}

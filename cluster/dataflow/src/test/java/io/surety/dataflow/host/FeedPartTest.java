@@ -90,8 +90,14 @@ class FeedPartTest implements FeedDirectory, LocalBlocks {
             FeedDirectory directory = FeedPartTest.this;
             FeedStore feeds =
                     on(platform.mainLoop(), () -> new FeedStore(links, directory, SegmentLimits.DEFAULT, pace));
-            Hosting hosting =
-                    new Hosting(links, feeds, directory, new OperatorHeap(platform), new Guards(platform), new Lacks());
+            Hosting hosting = new Hosting(
+                    links,
+                    feeds,
+                    directory,
+                    new OperatorHeap(platform),
+                    new Guards(platform),
+                    new Lacks(),
+                    on(platform.mainLoop(), () -> new CrossCheck(links, directory, pace)));
             loop = new LoadMeter(platform, pace).loopOf("part", new Work.Ingest(1), List.of());
             Wiring wiring = new Wiring(_ -> new Loader(), null, (_, _, _) -> null);
             Job job = new Job(7, "the rows", HashRange.ALL, 0);

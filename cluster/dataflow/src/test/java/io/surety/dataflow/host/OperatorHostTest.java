@@ -38,7 +38,8 @@ class OperatorHostTest {
             null,
             new OperatorHeap(platform),
             new Guards(platform),
-            new Lacks());
+            new Lacks(),
+            null);
     private final OperatorHost<Sum> host =
             new OperatorHost<>(node, loop, loop, new Job(7, "the sums", HashRange.ALL, 0), "sums", new Around());
 

@@ -2,6 +2,7 @@ package io.surety.cluster.services;
 
 import io.surety.control.view.ControlView;
 import io.surety.dataflow.feed.FeedStore;
+import io.surety.dataflow.host.CrossCheck;
 import io.surety.dataflow.host.Guards;
 import io.surety.dataflow.host.Hosting;
 import io.surety.dataflow.host.Lacks;
@@ -21,8 +22,9 @@ public record NodeServices(
         PartitionHeap partitionHeap,
         OperatorHeap operatorHeap,
         Guards guards,
-        Lacks lacks) {
+        Lacks lacks,
+        CrossCheck crossCheck) {
     public Hosting hosting() {
-        return new Hosting(links, feeds, control, operatorHeap, guards, lacks);
+        return new Hosting(links, feeds, control, operatorHeap, guards, lacks, crossCheck);
     }
 }

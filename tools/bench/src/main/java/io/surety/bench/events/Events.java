@@ -86,7 +86,8 @@ public final class Events implements Ordeal {
             int node = kind == Kind.CUT_OFF
                     ? victims.ofSubscribers(grounds.network())
                     : victims.leader((event / runnable.size() + place) % 2 == 0);
-            List<Integer> struck = kind.need == Kind.Need.NEXT_RELEASE ? rollout.nodesOf(kind, node) : struck(kind, node);
+            List<Integer> struck =
+                    kind.need == Kind.Need.NEXT_RELEASE ? rollout.nodesOf(kind, node) : struck(kind, node);
             Fault fault = prepare(kind, struck, cluster, api, phases, rollout);
             Phases.awaitClose(random);
             phases.begin(kind.toString());
@@ -124,7 +125,8 @@ public final class Events implements Ordeal {
                 .toList();
     }
 
-    private Fault prepare(Kind kind, List<Integer> struck, LocalCluster cluster, ClusterApi api, Phases phases, Rollout rollout) {
+    private Fault prepare(
+            Kind kind, List<Integer> struck, LocalCluster cluster, ClusterApi api, Phases phases, Rollout rollout) {
         int node = struck.getFirst();
         return switch (kind) {
             case FREEZE -> time -> cluster.pause(struck, time);

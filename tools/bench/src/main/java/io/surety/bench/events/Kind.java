@@ -1,8 +1,8 @@
 package io.surety.bench.events;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** What can happen to a cluster in an ordinary week. */
 public enum Kind {

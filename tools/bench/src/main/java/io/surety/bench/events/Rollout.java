@@ -28,7 +28,8 @@ final class Rollout {
     /** The nodes that an event would restart. One that finds them all upgraded restarts them all again. */
     List<Integer> nodesOf(Kind kind, int preferred) {
         List<Integer> all = IntStream.range(0, cluster.urls().size()).boxed().toList();
-        List<Integer> behind = all.stream().filter(node -> !upgraded.contains(node)).toList();
+        List<Integer> behind =
+                all.stream().filter(node -> !upgraded.contains(node)).toList();
         if (kind == Kind.UPGRADE) {
             return behind.isEmpty() ? all : behind;
         }
