@@ -20,6 +20,7 @@ final class HostCpu implements Cpu {
     private final JvmThreads jvmThreads = new JvmThreads();
     private final BitSet affinity = readAffinity();
     private final IdleCores idleCores = new IdleCores(affinity);
+    private final CpuQuota quota = new CpuQuota(Path.of("/sys/fs/cgroup"), System.nanoTime());
 
     @Override
     public int cores() {
@@ -56,8 +57,8 @@ final class HostCpu implements Cpu {
         if (!Files.isReadable(KERNEL_TIMES)) {
             return 1 - Math.max(0, system.getCpuLoad());
         }
-        return Math.min(
-                1, idleCores.read(Io.get("read", KERNEL_TIMES, () -> Files.readAllLines(KERNEL_TIMES))) / cores());
+        double idle = idleCores.read(Io.get("read", KERNEL_TIMES, () -> Files.readAllLines(KERNEL_TIMES)));
+        return Math.min(1, Math.min(idle, quota.spareCores(processNanos(), System.nanoTime())) / cores());
     }
 
     @Override
