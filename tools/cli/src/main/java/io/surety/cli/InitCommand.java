@@ -13,7 +13,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,7 +27,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "init",
         description =
-                "Form nodes, each on its own machine, into a cluster. With --secrets, first make its certificates and tokens.")
+                "Form nodes, each on its own machine, into a cluster, unless they are one. With --secrets, first make its certificates and tokens.")
 final class InitCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(500);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -62,6 +65,13 @@ final class InitCommand implements Callable<Integer> {
     @Nullable
     Path ownAuthority;
 
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            description = "With --ca, in place of --secrets: the admin token, where the secrets are already made.")
+    @Nullable
+    Path tokenFile;
+
     @Option(names = "--single-machine", description = "For tests: let nodes on one machine count as separate machines.")
     boolean singleMachine;
 
@@ -71,15 +81,24 @@ final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         checkArguments();
-        Credentials credentials =
-                secretsDirectory == null ? Credentials.NONE : provide(new ClusterSecrets(secretsDirectory));
+        Credentials credentials = credentials();
         if (secretsOnly) {
             return 0;
         }
         ClusterApi api = new ClusterApi(urls, credentials);
-        List<NodeAddress> nodes = urls.stream()
-                .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, url -> unformedNodeAt(api, url)))
+        List<ClusterStatus> statuses = urls.stream()
+                .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, url -> statusAt(api, url)))
                 .toList();
+        ClusterStatus formed = statuses.stream()
+                .filter(status -> status.cluster() != null)
+                .findFirst()
+                .orElse(null);
+        if (formed != null) {
+            requireMembers(formed, statuses);
+            System.out.println("These nodes already form cluster " + formed.cluster() + ". Nothing was changed.");
+            return 0;
+        }
+        List<NodeAddress> nodes = statuses.stream().map(ClusterStatus::node).toList();
         Documents.form(
                 api.withPatience(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size()))),
                 nodes,
@@ -90,6 +109,38 @@ final class InitCommand implements Callable<Integer> {
         return 0;
     }
 
+    /** A member may have an empty disk, and have yet to hear from its cluster. */
+    private static void requireMembers(ClusterStatus formed, List<ClusterStatus> statuses) {
+        Set<String> members = statuses.stream()
+                .filter(status -> Objects.equals(status.cluster(), formed.cluster()))
+                .flatMap(status -> status.nodes().stream())
+                .filter(node -> !node.state().equals("removed"))
+                .map(ClusterStatus.NodeStatus::id)
+                .collect(Collectors.toSet());
+        for (ClusterStatus status : statuses) {
+            if (status.cluster() == null
+                    ? !members.contains(status.node().id())
+                    : !status.cluster().equals(formed.cluster())) {
+                throw new IllegalStateException(formed.node().url() + " already belongs to cluster " + formed.cluster()
+                        + ", and " + status.node().url()
+                        + (status.cluster() == null
+                                ? " does not. To add a node, start it with --seeds"
+                                : " to cluster " + status.cluster()));
+            }
+        }
+    }
+
+    private Credentials credentials() throws IOException {
+        if (secretsDirectory != null) {
+            return provide(new ClusterSecrets(secretsDirectory));
+        }
+        return ownAuthority == null || tokenFile == null ? Credentials.NONE : Credentials.read(ownAuthority, tokenFile);
+    }
+
+    private boolean isSecured() {
+        return secretsDirectory != null || tokenFile != null;
+    }
+
     private void checkArguments() {
         if (secretsOnly ? secretsDirectory == null : urls.size() < 3) {
             throw new IllegalArgumentException(
@@ -98,11 +149,14 @@ final class InitCommand implements Callable<Integer> {
         if (!secretsOnly) {
             var _ = survive.forNodes(urls.size());
         }
-        if (secretsDirectory == null && (!sharedNames.isEmpty() || ownAuthority != null)) {
+        if (tokenFile != null && (secretsDirectory != null || ownAuthority == null)) {
+            throw new IllegalArgumentException("--token-file goes with --ca, in place of --secrets");
+        }
+        if ((secretsDirectory == null && !sharedNames.isEmpty()) || (!isSecured() && ownAuthority != null)) {
             throw new IllegalArgumentException("--shared-name and --ca need --secrets");
         }
         for (String url : urls) {
-            if (secretsDirectory == null && url.startsWith("https:")) {
+            if (!isSecured() && url.startsWith("https:")) {
                 throw new IllegalArgumentException(url + " needs --secrets DIR");
             }
             if (secretsDirectory != null
@@ -129,13 +183,9 @@ final class InitCommand implements Callable<Integer> {
         return Credentials.read(authority, secrets.tokenFile(Role.ADMIN));
     }
 
-    private NodeAddress unformedNodeAt(ClusterApi api, String url) {
+    private ClusterStatus statusAt(ClusterApi api, String url) {
         try {
-            ClusterStatus status = awaitStatus(api.at(List.of(url)));
-            if (status.cluster() != null) {
-                throw new IllegalStateException(url + " already belongs to cluster " + status.cluster());
-            }
-            return status.node();
+            return awaitStatus(api.at(List.of(url)));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException("interrupted", e);
@@ -149,11 +199,10 @@ final class InitCommand implements Callable<Integer> {
             try {
                 return Documents.status(node);
             } catch (SuretyException e) {
-                if ((secretsDirectory == null && attempt == ATTEMPTS)
-                        || !e.code().retryable()) {
+                if ((!isSecured() && attempt == ATTEMPTS) || !e.code().retryable()) {
                     throw e;
                 }
-                if (secretsDirectory != null && !e.detail().equals(shown)) {
+                if (isSecured() && !e.detail().equals(shown)) {
                     shown = e.detail();
                     System.out.println("Waiting: " + shown);
                 }

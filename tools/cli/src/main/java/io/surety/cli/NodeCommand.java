@@ -94,6 +94,9 @@ final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        // A peer may come back under its name at a new address, which the JVM would not look up again for 30 s.
+        System.getProperties().putIfAbsent("sun.net.inetaddr.ttl", "1");
+        System.getProperties().putIfAbsent("sun.net.inetaddr.negative.ttl", "1");
         InetAddress listenAddress = InetAddress.getByName(listenHost);
         requireSound(listenAddress);
         NodeSecrets secrets = secretsDirectory == null ? null : NodeSecrets.read(secretsDirectory);
