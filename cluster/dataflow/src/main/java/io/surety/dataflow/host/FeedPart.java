@@ -91,7 +91,7 @@ public final class FeedPart
         return feed;
     }
 
-    /** @param beside those of all parts at this replica */
+    /** Takes its duty, and the copiers of all parts at this replica. */
     public void update(Duty ordered, Copiers beside) {
         Duty newer = outvoted == null ? ordered : ordered.storing(peers());
         copiers = beside;
