@@ -41,11 +41,10 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
     private static final FeedId ROWS = FeedId.rows(7, 0);
     private static final long START = 100;
     private static final long BAD = START + 5;
-    private static final LongFunction<String> RIGHT = slide -> slide % 4 == 0 ? null : "rows " + slide;
     private static final Map<String, LongFunction<String>> WRONG = Map.of(
-            "always", slide -> slide >= BAD ? "wrong" : RIGHT.apply(slide),
-            "once", slide -> slide == BAD ? "wrong" : RIGHT.apply(slide),
-            "by leaving out", slide -> slide == BAD ? null : RIGHT.apply(slide));
+            "always", slide -> slide >= BAD ? "wrong" : right(slide),
+            "once", slide -> slide == BAD ? "wrong" : right(slide),
+            "by leaving out", slide -> slide == BAD ? null : right(slide));
 
     private final Mesh mesh = new Mesh(1, 4);
     private final List<Replica> replicas = new ArrayList<>();
@@ -59,7 +58,7 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
 
     @Test
     void replicasThatAgreeGoOnThoughOneFallsBehind() {
-        IntStream.range(0, 3).forEach(node -> new Replica(node, RIGHT));
+        IntStream.range(0, 3).forEach(node -> new Replica(node, CrossCheckTest::right));
         run(5);
         mesh.machine(2).pause(25_000);
         run(30);
@@ -72,7 +71,7 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
     @ValueSource(strings = {"always", "once", "by leaving out"})
     void oneThatIsOutvotedStopsComputingAndTakesTheOthersRows(String how) {
         Replica odd = new Replica(0, WRONG.get(how)).expectingErrors();
-        List<Replica> sound = List.of(new Replica(1, RIGHT), new Replica(2, RIGHT));
+        List<Replica> sound = List.of(new Replica(1, CrossCheckTest::right), new Replica(2, CrossCheckTest::right));
         run(10);
         long computed = odd.computedThrough;
         run(10);
@@ -86,9 +85,9 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
     @Test
     void aCopyOfItsRowsIsReplacedToo() {
         new Replica(0, WRONG.get("always")).expectingErrors();
-        new Replica(1, RIGHT);
-        new Replica(2, RIGHT);
-        Replica storing = new Replica(3, RIGHT).copying("n0");
+        new Replica(1, CrossCheckTest::right);
+        new Replica(2, CrossCheckTest::right);
+        Replica storing = new Replica(3, CrossCheckTest::right).copying("n0");
         run(20);
 
         assertThat(storing.trouble()).isNull();
@@ -98,8 +97,8 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
     @Test
     void twoThatDifferBothStopAndACopyIsNoThirdVote() {
         Replica odd = new Replica(0, WRONG.get("always")).expectingErrors();
-        Replica sound = new Replica(1, RIGHT).expectingErrors();
-        new Replica(2, RIGHT).copying("n0");
+        Replica sound = new Replica(1, CrossCheckTest::right).expectingErrors();
+        new Replica(2, CrossCheckTest::right).copying("n0");
         run(40);
 
         assertThat(odd.trouble()).contains("otherwise than n1, and no third replica says which is right");
@@ -110,8 +109,8 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
     @Test
     void aThirdThatComesLaterDecides() {
         Replica odd = new Replica(0, WRONG.get("once")).expectingErrors();
-        Replica sound = new Replica(1, RIGHT).expectingErrors();
-        new Replica(2, RIGHT);
+        Replica sound = new Replica(1, CrossCheckTest::right).expectingErrors();
+        new Replica(2, CrossCheckTest::right);
         run(2);
         mesh.machine(2).pause(10_000);
         run(9);
@@ -126,7 +125,7 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
     @Test
     void silenceDecidesNothingButTheEndOfTheOthersCopyDoes() {
         Replica odd = new Replica(0, WRONG.get("always")).expectingErrors();
-        Replica sound = new Replica(1, RIGHT).expectingErrors();
+        Replica sound = new Replica(1, CrossCheckTest::right).expectingErrors();
         run(10);
         mesh.machine(0).pause(10_000);
         run(9);
@@ -149,6 +148,10 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
             assertThat(replica.trouble()).contains("no third replica");
             assertThat(replica.stored()).contains("by " + replica.index);
         }
+    }
+
+    private static String right(long slide) {
+        return slide % 4 == 0 ? null : "rows " + slide;
     }
 
     /** As in the cluster, the safe mark may pass a slide before it has been compared. */
@@ -225,7 +228,7 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
             assertThat(stored())
                     .as("n" + index)
                     .isEqualTo(LongStream.rangeClosed(START + 1, closed)
-                            .mapToObj(RIGHT)
+                            .mapToObj(CrossCheckTest::right)
                             .filter(Objects::nonNull)
                             .toList());
         }
