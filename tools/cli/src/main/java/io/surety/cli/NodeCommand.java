@@ -2,7 +2,6 @@ package io.surety.cli;
 
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
-import io.surety.api.Release;
 import io.surety.api.WrongStartException;
 import io.surety.cli.local.NodePorts;
 import io.surety.cli.train.SelfTraining;
@@ -94,9 +93,6 @@ final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        // A peer may come back under its name at a new address, which the JVM would not look up again for 30 s.
-        System.getProperties().putIfAbsent("sun.net.inetaddr.ttl", "1");
-        System.getProperties().putIfAbsent("sun.net.inetaddr.negative.ttl", "1");
         InetAddress listenAddress = InetAddress.getByName(listenHost);
         requireSound(listenAddress);
         NodeSecrets secrets = secretsDirectory == null ? null : NodeSecrets.read(secretsDirectory);
@@ -117,8 +113,7 @@ final class NodeCommand implements Callable<Integer> {
                 new InetSocketAddress(listenAddress, ports.peer()),
                 secrets == null ? null : secrets.peers(),
                 cause -> halt(cause, log));
-        Node node = start(
-                platform, new NodeSettings(address, seeds, Server.replanner()).running(Release.named(Main.version())));
+        Node node = start(platform, new NodeSettings(address, seeds, Server.replanner()));
         stop.complete(() -> leave(node, platform));
         Access access = secrets == null ? Access.OPEN : secrets.clients();
         Server server = Server.start(node, access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());
