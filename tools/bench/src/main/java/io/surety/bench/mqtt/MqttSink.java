@@ -24,7 +24,9 @@ import java.util.stream.IntStream;
  * be allowed to open enough files. History is sent by the Java client, being far quicker.
  */
 public final class MqttSink implements Sink {
-    private static final int HOMES_PER_PROCESS = 15_000;
+    /** Each has one thread. With three times as many homes, their own handshakes set the pace of a reconnection. */
+    private static final int HOMES_PER_PROCESS = 5_000;
+
     /** Homes send in the order of their numbers, so the processes take turns, or one would be busy at a time. */
     private static final int HOMES_PER_TURN = 100;
 
