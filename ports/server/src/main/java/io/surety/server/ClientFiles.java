@@ -24,6 +24,13 @@ final class ClientFiles {
     /** Of the clients' files. The rest keeps a fleet from locking its operators out. */
     private static final int DEVICES_PERCENT = 89;
 
+    /**
+     * Neither that reserve nor the node's spare files grow with the limit past this. A lost node's devices would find the warm
+     * nodes full, and all go to the one that has just started. See journal/unhurried-devices.md.
+     */
+    private static final int AMPLE_RESERVE = 512;
+
+    private static final int MAX_DEVICES = 100_000;
     private static final int MAX_CONNECTIONS = 112_500;
     /** So that operators can reach a node that is short of files. */
     private static final int LEAST_CONNECTIONS = 32;
@@ -79,7 +86,7 @@ final class ClientFiles {
     }
 
     private long devicesShare() {
-        return limit * DEVICES_PERCENT / 100;
+        return Math.min(MAX_DEVICES, Math.max(limit * DEVICES_PERCENT / 100, limit - AMPLE_RESERVE));
     }
 
     private long reserve() {
@@ -121,7 +128,7 @@ final class ClientFiles {
         synchronized (this) {
             // Connections that come or go during the count must not pass for the node's files.
             long own = Math.max(0, open - (heldLessAdmitted + admitted));
-            long spare = Math.max(Math.max(LEAST_SPARE_FILES, maxFiles / 10), own);
+            long spare = Math.max(Math.clamp(maxFiles / 10, LEAST_SPARE_FILES, AMPLE_RESERVE), own);
             limit = Math.clamp(maxFiles - own - spare, LEAST_CONNECTIONS, MAX_CONNECTIONS);
             ceiling = Math.max(limit, maxFiles - own - spare / 2);
             shed();

@@ -53,6 +53,15 @@ class AdmissionTest {
     }
 
     @Test
+    void underAHigherLimitDevicesGetAllButTwoSmallReserves() {
+        ClientFiles many = new ClientFiles(8_000, () -> ownFiles);
+        connect(new EmbeddedChannel(new Admission("MQTT", ClientFiles.Kind.DEVICE, many)), 8_000);
+        assertThat(open()).isEqualTo(8_000 - 200 - 2 * 512);
+        connect(new EmbeddedChannel(new Admission("test", ClientFiles.Kind.OTHER, many)), 1_000);
+        assertThat(open()).isEqualTo(8_000 - 200 - 512);
+    }
+
+    @Test
     void devicesPastTheirShareMakeWayBeforeNewerClients() {
         connect(mqtt, 1000);
         connect(40);
