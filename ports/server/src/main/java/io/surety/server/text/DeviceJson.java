@@ -18,6 +18,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * JSON as firmware prints it. A value that is not valid, such as a failed sensor's `nan`, stays in the tree as a flaw,
@@ -47,6 +48,8 @@ final class DeviceJson {
 
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS, JsonReadFeature.ALLOW_TRAILING_COMMA)
+            // The default pool is one queue for all threads.
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .build();
 
     /** Half a surrogate pair, which is no text. */

@@ -52,6 +52,9 @@ final class RowBuilder {
     private final int timeColumn;
     private final RepeatedTimes.@Nullable Placer placer;
 
+    /** Where constants are parsed to be checked. A device's topic brings new ones with each message. */
+    private @Nullable ReadingBatch trial;
+
     private DecimalMarks marks;
     private boolean reusesArrays;
     private int lastChunkRows;
@@ -502,9 +505,10 @@ final class RowBuilder {
             return;
         }
         // It comes from a topic, an address or a command line.
+        trial = trial != null ? trial : new ReadingBatch(schema, 1);
         String cause = Decoding.mayHaveLostBytes(value)
                 ? "has U+FFFD, which here may stand for bytes that are not text"
-                : parser.parse(value.toCharArray(), 0, value.length(), new ReadingBatch(schema, 1), 0, column);
+                : parser.parse(value.toCharArray(), 0, value.length(), trial, 0, column);
         if (cause != null) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "column " + name + ": " + quoted(value) + " " + cause);
         }
