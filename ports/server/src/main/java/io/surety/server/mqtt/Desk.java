@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the connections of one loop share: buffers, turns, and the rounds that gather their messages. Used on that loop. */
 final class Desk {
-    private static final int MAX_SPARE_ROUNDS = 4;
+    private static final int MAX_SPARE_ROUNDS = 8;
 
     /** A larger message is worth objects of its own, and would leave a reader with large arrays. */
     private static final int MAX_GATHERED_BYTES = 16 << 10;

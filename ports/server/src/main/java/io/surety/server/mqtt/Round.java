@@ -16,6 +16,7 @@ import io.surety.server.text.MessageReader;
 import io.surety.server.text.MessageRows;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +61,8 @@ final class Round implements Sender {
     private int[] unjudgedRows = {};
     private int[] firstRows = {0};
     private byte[][] payloads = {};
+
+    private final BitSet hurried = new BitSet();
 
     private int[] messageOfRow = {};
 
@@ -108,8 +111,18 @@ final class Round implements Sender {
         payloads[message] = payload;
         payloadBytes += payload.length;
         Arrays.fill(messageOfRow, firstRow, readings.size(), message);
+        hurried.set(message, !inbox.turn.mayWait(stream.definition(), arrival.atNs(), clockMs, oldestMsFrom(firstRow)));
         note(inbox.turn, readings.longs(readings.schema().timeColumn())[readings.size() - 1]);
         return true;
+    }
+
+    private long oldestMsFrom(int firstRow) {
+        long[] timesMs = readings.longs(readings.schema().timeColumn());
+        long oldestMs = Long.MAX_VALUE;
+        for (int row = firstRow; row < readings.size(); row++) {
+            oldestMs = Math.min(oldestMs, timesMs[row]);
+        }
+        return oldestMs;
     }
 
     private void note(Turns.Turn turn, long timeMs) {
@@ -160,11 +173,17 @@ final class Round implements Sender {
             if (thrown != null || (arrival.heldUp() && arrival.anyRowWasAhead(stream.id(), readings))) {
                 desk.loop.execute(this::giveAllBack);
             } else {
-                // So many have had their wait already, in the sockets.
-                Merger.Pace pace = messages >= Ticks.BUSY_SOCKETS ? Merger.Pace.OWN : Merger.Pace.GATHERED;
-                publisher.merger.save(target, readings, this, pace, arrival);
+                publisher.merger.save(target, readings, this, this::paceOf, arrival);
             }
         });
+    }
+
+    /** Only a busy loop makes enough batches for a wait to save much. Its messages have had a short one, in the sockets. */
+    private Merger.Pace paceOf(int row) {
+        if (messages < Ticks.BUSY_SOCKETS) {
+            return Merger.Pace.GATHERED;
+        }
+        return hurried.get(messageOfRow[row]) ? Merger.Pace.OWN : Merger.Pace.UNHURRIED;
     }
 
     private void giveAllBack() {
@@ -257,6 +276,7 @@ final class Round implements Sender {
         Arrays.fill(inboxes, 0, messages, null);
         Arrays.fill(topics, 0, messages, null);
         Arrays.fill(payloads, 0, messages, null);
+        hurried.clear();
         payloadBytes = 0;
         readings.truncate(0);
         messages = 0;

@@ -1,6 +1,8 @@
 package io.surety.server.mqtt;
 
+import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.StreamDefinition;
+import io.surety.server.request.Merger;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -30,6 +32,12 @@ final class Turns {
     private static final long REST_MS = 200;
     private static final long SLIDE_MS = 1000;
 
+    /** A connection that sends again so soon may be waiting for each answer, as a bridge does. */
+    private static final long OFTEN_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** A message waits only if that leaves it a second before its close. */
+    private static final long LEAST_SLACK_MS = SLIDE_MS + Merger.UNHURRIED_MS;
+
     /** Runs a task on the loop, in so many milliseconds. */
     interface Timer {
         void after(long delayMs, Runnable task);
@@ -43,6 +51,8 @@ final class Turns {
         private int messagesInRead;
         private @Nullable SequencedSet<Turn> line;
         private long ticket;
+        private long sentAtNs = System.nanoTime() - 2 * OFTEN_NS;
+        private boolean often;
         /** About when its oldest unread reading was taken. */
         private long takenAtMs;
 
@@ -58,6 +68,18 @@ final class Turns {
             }
             messagesInRead++;
             lagMs = timeMs < clockMs ? Math.clamp(clockMs - timeMs, 0, Integer.MAX_VALUE) : 0;
+        }
+
+        /** Notes a message that was found at some look at the sockets, and says whether it may wait for others to join it. */
+        boolean mayWait(StreamDefinition of, long lookNs, long clockMs, long oldestMs) {
+            if (lookNs != sentAtNs) {
+                often = lookNs - sentAtNs < OFTEN_NS;
+                sentAtNs = lookNs;
+            }
+            // Under a manual clock, a close may come at any moment.
+            return !often
+                    && of.wallClock()
+                    && StreamSchema.slideOf(oldestMs) * SLIDE_MS + of.schema().latenessMs() >= clockMs + LEAST_SLACK_MS;
         }
 
         boolean hasSentReadings() {

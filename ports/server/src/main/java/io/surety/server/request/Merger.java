@@ -23,8 +23,10 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,12 @@ public final class Merger {
     /** A batch that takes this long may be stuck, and holds up no other. */
     public static final Duration OVERDUE = Duration.ofMillis(200);
 
+    /** Batches at {@link Pace#UNHURRIED} leave once in so long. See journal/unhurried-devices.md. */
+    public static final long UNHURRIED_MS = 100;
+
+    /** So far into each such period: just after the MQTT loops have looked, and well after a close. */
+    private static final long UNHURRIED_PHASE_MS = 60;
+
     private static final int ROW_OVERHEAD_BYTES = 64;
 
     /** A stream's route, with its lookup table built. */
@@ -50,6 +58,8 @@ public final class Merger {
 
     /** How soon a partition's next batch may follow one that holds a send. */
     public enum Pace {
+        /** At the next of ten moments in a second, or sooner with a send that is in more of a hurry. */
+        UNHURRIED,
         /** Once that is answered, and the interval is over. */
         GATHERED,
         /** Once that is answered, for a sender that waits on each reply in turn. */
@@ -60,11 +70,20 @@ public final class Merger {
 
     private record Partition(long streamId, int number) {}
 
-    /** A partition's unsent batches. It exists exactly while a call of {@link #sendNext} is due for it. */
+    /** A partition's unsent batches. It exists exactly while a call of {@link #sendOrLinger} or {@link #sendNext} is due for it. */
     private static final class Lane {
         final ArrayDeque<MergedBatch> unsent = new ArrayDeque<>();
-        Pace pace = Pace.GATHERED;
+        Pace pace = Pace.UNHURRIED;
         int expectedRows;
+
+        /** The call that is due, while it is put off for want of any hurry. */
+        @Nullable
+        Future<?> lingering;
+
+        /** A batch that is full gains nothing by waiting. */
+        boolean mayLinger() {
+            return pace == Pace.UNHURRIED && unsent.size() == 1;
+        }
 
         /** The batch for a send's rows from this one on, which is a new one if the send has filled the last. */
         MergedBatch batchFor(ReadingBatch readings, int row, int maxRows, boolean continuation) {
@@ -144,7 +163,7 @@ public final class Merger {
         if (chunk.readings().size() == 0) {
             send.answered(0);
         }
-        enqueue(target, chunk.readings(), send, prompt ? Pace.PROMPT : Pace.GATHERED, arrival, tentative);
+        enqueue(target, chunk.readings(), send, _ -> prompt ? Pace.PROMPT : Pace.GATHERED, arrival, tentative);
         return send.future.thenApply(judged -> {
             Verdicts.Builder verdicts = new Verdicts.Builder().scatter(judged, chunk.rowOfReading());
             chunk.invalid().forEach(run -> verdicts.add(run.first(), run.verdict(), run.detail()));
@@ -153,29 +172,41 @@ public final class Merger {
     }
 
     /** For rows that are answered a batch at a time, on the loop. They must not change until all are. It returns at once. */
-    public void save(Target target, ReadingBatch readings, Sender sender, Pace pace, Arrival arrival) {
-        loop.execute(() -> enqueue(target, readings, sender, pace, arrival, false));
+    public void save(
+            Target target, ReadingBatch readings, Sender sender, IntFunction<Pace> paceOfRow, Arrival arrival) {
+        loop.execute(() -> enqueue(target, readings, sender, paceOfRow, arrival, false));
     }
 
     private synchronized void enqueue(
-            Target target, ReadingBatch readings, Sender send, Pace pace, Arrival arrival, boolean tentative) {
+            Target target,
+            ReadingBatch readings,
+            Sender send,
+            IntFunction<Pace> paceOfRow,
+            Arrival arrival,
+            boolean tentative) {
         Arrival aheadAt = arrival.anyRowWasAhead(target.route().id(), readings) ? arrival : null;
         int maxRows = Frame.maxRows(readings.schema());
         @Nullable
         MergedBatch[] filling = new MergedBatch[target.route().partitions().size()];
+        @Nullable Pace[] paces = new Pace[filling.length];
         for (int row = 0; row < readings.size(); row++) {
             int range = target.routing().rangeOf(readings.hashOf(row));
             MergedBatch batch = filling[range];
-            if (batch == null || batch.size() == maxRows) {
-                Lane lane = lanes.computeIfAbsent(
-                        new Partition(
-                                target.route().id(),
-                                target.route().partitions().get(range).number()),
-                        this::open);
+            Pace pace = paceOfRow.apply(row);
+            Pace noted = paces[range];
+            if (batch == null || noted == null || batch.size() == maxRows || pace.compareTo(noted) > 0) {
+                Partition partition = new Partition(
+                        target.route().id(),
+                        target.route().partitions().get(range).number());
+                Lane lane = lanes.computeIfAbsent(partition, this::open);
                 lane.pace = pace.compareTo(lane.pace) > 0 ? pace : lane.pace;
                 lane.expectedRows = Math.max(lane.expectedRows, readings.size() / filling.length);
-                batch = lane.batchFor(readings, row, maxRows, batch != null);
+                if (batch == null || batch.size() == maxRows) {
+                    batch = lane.batchFor(readings, row, maxRows, batch != null);
+                }
                 filling[range] = batch;
+                paces[range] = lane.pace;
+                hurryIfNeeded(partition, lane);
                 if (aheadAt != null) {
                     aheadSince.merge(batch, aheadAt, (one, other) -> one.atNs() - other.atNs() < 0 ? one : other);
                 }
@@ -188,8 +219,34 @@ public final class Merger {
     }
 
     private Lane open(Partition partition) {
-        loop.execute(() -> sendNext(partition));
+        loop.execute(() -> sendOrLinger(partition));
         return new Lane();
+    }
+
+    private void sendOrLinger(Partition partition) {
+        synchronized (this) {
+            Lane lane = Objects.requireNonNull(lanes.get(partition));
+            if (lane.mayLinger()) {
+                long waitMs =
+                        UNHURRIED_MS - Math.floorMod(System.currentTimeMillis() - UNHURRIED_PHASE_MS, UNHURRIED_MS);
+                lane.lingering = loop.schedule(() -> sendNext(partition), waitMs, TimeUnit.MILLISECONDS);
+                return;
+            }
+        }
+        sendNext(partition);
+    }
+
+    private void hurryIfNeeded(Partition partition, Lane lane) {
+        Future<?> lingering = lane.lingering;
+        if (lingering != null && !lane.mayLinger()) {
+            lane.lingering = null;
+            // On the loop, where the call cannot be under way as it is cancelled.
+            loop.execute(() -> {
+                if (lingering.cancel(false)) {
+                    sendNext(partition);
+                }
+            });
+        }
     }
 
     private void sendNext(Partition partition) {
@@ -205,6 +262,7 @@ public final class Merger {
                 lanes.remove(partition);
                 return;
             }
+            lane.lingering = null;
             batch = lane.unsent.remove();
             Arrival aheadAt = aheadSince.remove(batch);
             waited = aheadAt == null ? null : new Waited.InNode(aheadAt.streams(), false);
@@ -212,9 +270,9 @@ public final class Merger {
             lane.expectedRows = batch.size();
             Pace pace = lane.pace;
             nextNs = System.nanoTime() + (pace != Pace.GATHERED || !lane.unsent.isEmpty() ? 0 : INTERVAL_NS);
-            lane.pace = Pace.GATHERED;
+            lane.pace = lane.unsent.isEmpty() ? Pace.UNHURRIED : Pace.GATHERED;
             mayBeOvertaken = lane.unsent.isEmpty() || !lane.unsent.element().continuation;
-            laneEnds = pace == Pace.OWN && lane.unsent.isEmpty();
+            laneEnds = (pace == Pace.OWN || pace == Pace.UNHURRIED) && lane.unsent.isEmpty();
             if (laneEnds) {
                 lanes.remove(partition);
             }
@@ -239,7 +297,7 @@ public final class Merger {
     private CompletableFuture<Boolean> nextTurn(Partition partition, long nextNs, boolean mayBeOvertaken) {
         CompletableFuture<Boolean> turnOver = new CompletableFuture<>();
         var _ = turnOver.thenRun(() -> {
-            var _ = loop.schedule(() -> sendNext(partition), nextNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+            var _ = loop.schedule(() -> sendOrLinger(partition), nextNs - System.nanoTime(), TimeUnit.NANOSECONDS);
         });
         if (mayBeOvertaken) {
             var _ = loop.schedule(() -> turnOver.complete(true), OVERDUE.toNanos(), TimeUnit.NANOSECONDS);

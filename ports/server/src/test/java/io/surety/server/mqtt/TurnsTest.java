@@ -45,6 +45,26 @@ class TurnsTest {
     }
 
     @Test
+    void onlyAFreshMessageOfASlowConnectionMayWait() {
+        StreamDefinition stream = stream("");
+        Turns.Turn turn = new Turns.Turn(() -> {});
+        long firstNs = System.nanoTime();
+        long secondNs = 1_000_000_000;
+        assertThat(turn.mayWait(stream, firstNs, 100_500, 100_400)).isTrue();
+        assertThat(turn.mayWait(stream, firstNs, 100_500, 100_400))
+                .as("in the same read")
+                .isTrue();
+        assertThat(turn.mayWait(stream, firstNs, 105_901, 100_400))
+                .as("closes at 107 s")
+                .isFalse();
+        assertThat(turn.mayWait(stream(", clock: manual"), firstNs, 100_500, 100_400))
+                .isFalse();
+        assertThat(turn.mayWait(stream, firstNs + secondNs / 10, 100_600, 100_500))
+                .isFalse();
+        assertThat(turn.mayWait(stream, firstNs + secondNs, 101_500, 101_400)).isTrue();
+    }
+
+    @Test
     void theNewestGoFirstAndThoseBehindGetLittleUnlessLittleIsInHand() {
         StreamDefinition stream = stream("");
         turns.take(ROOM);
