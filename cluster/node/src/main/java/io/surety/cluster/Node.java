@@ -47,6 +47,7 @@ import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.numbered.Taught;
+import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
 import java.util.List;
@@ -80,6 +81,11 @@ public final class Node implements Gateway {
         this.backupSteps = new StepServer(platform);
         this.staging = new Staging(platform, settings.address(), formation, backupSteps);
         BackupRequests.serve(backupSteps, loop, () -> member().servingWith(), this::clusterId);
+    }
+
+    /** Does some tenths of a second of {@link #start}'s work that need no platform, so that another core can meanwhile make one. */
+    public static void prepare() {
+        var _ = Json.MAPPER.readerFor(ControlState.class);
     }
 
     /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash, with or without {@link #leave}. */

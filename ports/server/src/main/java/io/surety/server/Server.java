@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A node's client ports: HTTP, the binary protocol and MQTT. */
@@ -66,6 +67,7 @@ public final class Server implements AutoCloseable {
     private final EventLoopGroup addedLoops = loops("added-io", 1);
     private final ClientFiles files = ClientFiles.ofThisProcess();
     private final String bindHost;
+    private BooleanSupplier crowded = () -> false;
     private int httpPort;
     private int ingestPort;
     private int mqttPort;
@@ -146,6 +148,7 @@ public final class Server implements AutoCloseable {
                 access,
                 new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES),
                 MQTT_BUDGET_BYTES / 2 / server.mqttThreads);
+        server.crowded = mqtt::isCrowded;
         Listener listener = new Listener(server.accepting, NioServerSocketChannel::new, access, bindHost);
         try {
             server.httpPort = listener.listen(
@@ -181,6 +184,11 @@ public final class Server implements AutoCloseable {
     public void listenInClear(String name, int port, Consumer<ChannelPipeline> protocol) {
         new Listener(accepting, NioServerSocketChannel::new, Access.OPEN, bindHost)
                 .listen(port, 1, addedLoops, new Admission(name, ClientFiles.Kind.OTHER, files), protocol);
+    }
+
+    /** Whether devices are connecting faster than they can be greeted. */
+    public boolean isCrowded() {
+        return crowded.getAsBoolean();
     }
 
     public int httpPort() {

@@ -95,6 +95,7 @@ final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         InetAddress listenAddress = InetAddress.getByName(listenHost);
         requireSound(listenAddress);
+        Thread preparing = Thread.ofPlatform().daemon().name("preparing").start(Node::prepare);
         NodeSecrets secrets = secretsDirectory == null ? null : NodeSecrets.read(secretsDirectory);
         NodePorts ports = new NodePorts(port);
         MarkingPacer.start();
@@ -113,13 +114,14 @@ final class NodeCommand implements Callable<Integer> {
                 new InetSocketAddress(listenAddress, ports.peer()),
                 secrets == null ? null : secrets.peers(),
                 cause -> halt(cause, log));
+        preparing.join();
         Node node = start(platform, new NodeSettings(address, seeds, Server.replanner()));
         stop.complete(() -> leave(node, platform));
         Access access = secrets == null ? Access.OPEN : secrets.clients();
         Server server = Server.start(node, access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());
         PostgresPort.open(server, node, access, ports.postgres());
         new Senders(node, receivers()).start();
-        WarmUp.inBackground(new SpareTime(node, platform.cpu())::await);
+        WarmUp.inBackground(new SpareTime(node, server::isCrowded, platform.cpu())::await);
         SelfTraining.inBackground(platform.cpu());
 
         LoggerFactory.getLogger(NodeCommand.class)

@@ -5,6 +5,7 @@ import io.surety.platform.Cpu;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Keeps work that only makes a node cheaper from slowing its start. See journal/cold-starts.md. */
 final class SpareTime {
@@ -14,7 +15,11 @@ final class SpareTime {
     /** A node that is busy for longer needs that work the most. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(15);
 
+    /** But not one whose cores go to handshakes, which that work does not help, and whose devices soon give up. */
+    private static final Duration LONGEST_WAIT_IN_A_CROWD = Duration.ofSeconds(60);
+
     private final Gateway node;
+    private final BooleanSupplier crowded;
     private final Cpu cpu;
     private final long startedNs = System.nanoTime();
     private long lookedNs = startedNs;
@@ -22,7 +27,8 @@ final class SpareTime {
     private boolean caughtUp;
     private boolean spare;
 
-    SpareTime(Gateway node, Cpu cpu) {
+    SpareTime(Gateway node, BooleanSupplier crowded, Cpu cpu) {
+        this.crowded = crowded;
         this.node = node;
         this.cpu = cpu;
         usedNs = cpu.processNanos();
@@ -30,7 +36,8 @@ final class SpareTime {
 
     /** Returns once the node has nothing to catch up on, and had CPU left when it last looked. */
     void await() {
-        while (System.nanoTime() - startedNs < LONGEST_WAIT.toNanos()) {
+        while (System.nanoTime() - startedNs
+                < (crowded.getAsBoolean() ? LONGEST_WAIT_IN_A_CROWD : LONGEST_WAIT).toNanos()) {
             if (System.nanoTime() - lookedNs >= LOOK_NS) {
                 spare = wasIdle() && isCaughtUp();
             }

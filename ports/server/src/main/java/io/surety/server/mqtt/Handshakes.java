@@ -15,13 +15,19 @@ import java.util.function.LongSupplier;
 final class Handshakes {
     private static final long SLICE_NS = TimeUnit.MILLISECONDS.toNanos(Ticks.TICK_MS);
 
+    /** A crowd's backlog follows its handshakes. */
+    private static final long CROWD_NS = TimeUnit.SECONDS.toNanos(3);
+
     private final Turns.Timer timer;
     private final LongSupplier clockNs;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
 
+    private volatile long crowdedUntilNs;
+
     Handshakes(Turns.Timer timer, LongSupplier clockNs) {
         this.timer = timer;
         this.clockNs = clockNs;
+        crowdedUntilNs = clockNs.getAsLong();
     }
 
     void add(Runnable begin) {
@@ -29,6 +35,11 @@ final class Handshakes {
             timer.after(0, this::beginSome);
         }
         waiting.add(begin);
+    }
+
+    /** Whether a turn has lately left some waiting. Safe on any thread. */
+    boolean isCrowded() {
+        return clockNs.getAsLong() - crowdedUntilNs < 0;
     }
 
     /** The newest go first, since the oldest are about to give up. */
@@ -40,6 +51,7 @@ final class Handshakes {
             }
         } finally {
             if (!waiting.isEmpty()) {
+                crowdedUntilNs = endNs + CROWD_NS;
                 timer.after(0, this::beginSome);
             }
         }

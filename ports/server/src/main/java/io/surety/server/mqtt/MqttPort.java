@@ -53,6 +53,11 @@ public final class MqttPort {
         this.keeping = new Keeping(gateway, keeping);
     }
 
+    /** Whether devices are connecting faster than they can be greeted. Safe on any thread. */
+    public boolean isCrowded() {
+        return desks.values().stream().anyMatch(desk -> desk.handshakes.isCrowded());
+    }
+
     public void serve(ChannelPipeline pipeline) {
         Channel channel = pipeline.channel();
         channel.config()

@@ -35,6 +35,24 @@ class HandshakesTest {
         assertThat(begun).endsWith(7);
     }
 
+    @Test
+    void itIsCrowdedOnlyForAWhileAfterSomeHadToWait() {
+        add(1, 2);
+        turns.remove().run();
+        assertThat(handshakes.isCrowded()).isFalse();
+
+        add(3, 4, 5, 6);
+        turns.remove().run();
+        turns.remove().run();
+        assertThat(handshakes.isCrowded()).isTrue();
+
+        for (int client = 0; client < 400; client++) {
+            add(client);
+            turns.remove().run();
+        }
+        assertThat(handshakes.isCrowded()).isFalse();
+    }
+
     private void add(int... clients) {
         for (int client : clients) {
             handshakes.add(() -> begun.add(client));
