@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** New tasks beside a running one of the same priority, on nodes whose every step is made slow. */
 class TrialTest {
@@ -64,6 +66,16 @@ class TrialTest {
 
         assertOnTime("f" + MANY, from);
         assertThat(homes.status("f" + (MANY - 1)).state()).isEqualTo("delayed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {800, 950, 1_020})
+    void aLargeManifestIsCommittedClearOfTheClose(long appliedAtMs) {
+        homes.simulation.runFor(1_000 + appliedAtMs - homes.simulation.nowMs() % 1000);
+        homes.apply(
+                ", partitions: 3",
+                IntStream.range(0, MANY).mapToObj(TrialTest::filtered).toArray(String[]::new));
+        assertThat(homes.simulation.nowMs() % 1000).isBetween(290L, 700L);
     }
 
     private void assertOnTime(String task, long from) {

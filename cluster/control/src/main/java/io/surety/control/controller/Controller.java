@@ -95,7 +95,7 @@ public final class Controller {
         this.replica = replica;
         this.roots = roots;
         this.loop = replica.loop();
-        this.edits = new Edits(replica, links.platform());
+        this.edits = new Edits(replica, links.platform(), pace, this::isRedefining);
         this.adoptions = new Adoptions(links, replica);
         this.recorder = new Recorder(links, replica);
         this.deletions = new Deletions(links, replica, recorder, this::takeSurvey, this::barrier);

@@ -3,6 +3,7 @@ package io.surety.control.controller;
 import io.surety.control.ControlMachine;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
+import io.surety.dataflow.load.BackgroundPace;
 import io.surety.mesh.Async;
 import io.surety.mesh.Defects;
 import io.surety.platform.Loop;
@@ -13,6 +14,7 @@ import io.surety.storage.MissingSlidesException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,11 @@ final class Edits {
     private static final int NODES_TO_WORK_ASIDE = 24;
 
     private static final int FEEDS_TO_WORK_ASIDE = 200;
+
+    /** Every control node's loop takes up to 200 ms to decode and follow a longer command. So it keeps that far from a close. */
+    private static final int LONG_COMMAND_BYTES = 64 << 10;
+
+    private static final long LONG_COMMAND_MS = 200;
 
     /** A change, made on the replica's loop. It returns the rest of its work, which must use nothing else of that loop's. */
     interface Change {
@@ -72,11 +79,16 @@ final class Edits {
     private final ControlReplica replica;
     private final Loop loop;
     private final Platform platform;
+    private final BackgroundPace pace;
+    private final BooleanSupplier holdsResults;
     private final Deque<Edit> waiting = new ArrayDeque<>();
     private boolean committing;
     private boolean stopped;
 
-    Edits(ControlReplica replica, Platform platform) {
+    /** @param holdsResults whether no result may be decided until the present change is committed */
+    Edits(ControlReplica replica, Platform platform, BackgroundPace pace, BooleanSupplier holdsResults) {
+        this.pace = pace;
+        this.holdsResults = holdsResults;
         this.replica = replica;
         this.loop = replica.loop();
         this.platform = platform;
@@ -115,7 +127,7 @@ final class Edits {
         while (!committing && !waiting.isEmpty()) {
             Edit edit = waiting.remove();
             if (stopped) {
-                edit.version.completeExceptionally(SuretyException.unavailable("the controller is changing over"));
+                edit.version.completeExceptionally(changingOver());
             } else {
                 committing = true;
                 commit(edit, replica.state());
@@ -127,7 +139,7 @@ final class Edits {
     private void commit(Edit edit, ControlState base) {
         loop.when(
                 update(edit, base),
-                drafted -> propose(drafted, edit.version, null),
+                drafted -> proposeInGoodTime(drafted, edit.version),
                 refusal -> propose(
                         Drafted.of(
                                 base,
@@ -160,6 +172,26 @@ final class Edits {
         } catch (SuretyException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
+    }
+
+    private void proposeInGoodTime(Drafted drafted, CompletableFuture<Long> reply) {
+        long endsInMs = pace.outsideQuiet(LONG_COMMAND_MS);
+        long restMs = endsInMs > LONG_COMMAND_MS ? endsInMs : pace.outsideQuiet(0);
+        if (restMs == 0 || drafted.command.length < LONG_COMMAND_BYTES || holdsResults.getAsBoolean()) {
+            propose(drafted, reply, null);
+        } else {
+            loop.schedule(restMs, () -> {
+                if (stopped) {
+                    finish(drafted.version, reply, changingOver());
+                } else {
+                    propose(drafted, reply, null);
+                }
+            });
+        }
+    }
+
+    private static SuretyException changingOver() {
+        return SuretyException.unavailable("the controller is changing over");
     }
 
     private void propose(Drafted drafted, CompletableFuture<Long> reply, @Nullable SuretyException refusal) {
