@@ -10,7 +10,8 @@ from audit.job import HOMES
 from audit.record import Fault
 
 STOPS_OF_ALL = ("kill_all", "power_loss_all", "long_outage", "upgrade_all")
-LEAVE_A_MAJORITY_RUNNING = ("kill", "power_loss", "empty_disk", "old_disk", "packet_loss", "pause", "pause_all", "cut")
+LEAVE_A_MAJORITY_RUNNING = ["kill", "power_loss", "empty_disk", "old_disk", "packet_loss", "pause", "pause_all", "cut"]
+LEAVE_A_MAJORITY_RUNNING += ["upgrade_one", "roll_back_one"]
 
 
 def rank_error_within_label(evidence: Evidence) -> Iterator[str]:

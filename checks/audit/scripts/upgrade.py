@@ -16,11 +16,24 @@ KINDS = ["kill", "power_loss", "pause", "cut", "empty_disk"]
 
 
 def one_at_a_time(stage: Stage, plan: Plan) -> None:
-    """As in docs/operations.md. A fault follows each restart, so that each build must refill and replace the other."""
+    """Forward, back, forward and finalize. A fault follows each step, so each build must refill the other."""
     end = _age(stage, plan)
-    for injection in itertools.islice(schedule(plan.seed + 1, plan.size, plan.kinds), plan.size):
-        shell(SURETY, "status", "--wait", f"--url={','.join(stage.clients.urls)}")
-        stage.inject(upgrade_one)
+    urls = f"--url={','.join(stage.clients.urls)}"
+
+    def upgrade_one(stage: Stage) -> str:
+        return _restart_one_on(stage, SURETY)
+
+    def roll_back_one(stage: Stage) -> str:
+        return _restart_one_on(stage, plan.old_launcher)
+
+    injections = schedule(plan.seed + 1, plan.size, plan.kinds)
+    for step in (upgrade_one, roll_back_one, upgrade_one):
+        for injection in itertools.islice(injections, plan.size):
+            shell(SURETY, "status", "--wait", urls)
+            stage.inject(step)
+            stage.inject(injection)
+    shell(SURETY, "upgrade", "finalize", urls)
+    for injection in itertools.islice(injections, plan.size):
         stage.inject(injection)
     faults.until(stage, plan, end)
 
@@ -31,10 +44,10 @@ def all_at_once(stage: Stage, plan: Plan) -> None:
     faults.until(stage, plan, end)
 
 
-def upgrade_one(stage: Stage) -> str:
-    node = next(node for node in stage.others() if node.launcher != SURETY)
+def _restart_one_on(stage: Stage, launcher: str) -> str:
+    node = next(node for node in stage.others() if node.launcher != launcher)
     node.kill(Signals.SIGTERM)
-    node.launcher = SURETY
+    node.launcher = launcher
     stage.start(node)
     stage.hold(0, survivable=True)
     return node.id
