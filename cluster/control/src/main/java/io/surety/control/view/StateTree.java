@@ -4,11 +4,11 @@ import io.surety.api.NodeAddress;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
-import io.surety.control.patch.MapPatch;
 import io.surety.control.patch.StateChange;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedReader;
 import io.surety.mesh.Answer;
+import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Links;
 import io.surety.mesh.Method;
@@ -34,18 +34,20 @@ final class StateTree {
     /** One of them outlasts any two losses. */
     private static final int PARENTS = 3;
 
-    private static final Method<Known, StateChange> FOLLOW =
-            new Method<>("control.follow", Network.Lane.URGENT, Codec.json(Known.class), Codec.json(StateChange.class));
+    private static final Method<Known, SharedChange> FOLLOW = new Method<>(
+                    "control.follow", Network.Lane.URGENT, Codec.json(Known.class), SharedChange.CODEC)
+            .withDocuments();
 
     private final Links links;
     private final Waiters followers;
     private final SequencedMap<Long, ClusterMap> recentMaps = new TreeMap<>();
-    /** To the current map, by the version that they start from. */
-    private final Map<Long, MapPatch> patches = new HashMap<>();
+    private final Map<Step, SharedChange> changes = new HashMap<>();
 
     private ControlState state;
 
     private record Known(long version, long mapVersion) {}
+
+    private record Step(long fromMapVersion, long toVersion) {}
 
     StateTree(Links links, ControlState first) {
         this.links = links;
@@ -58,11 +60,10 @@ final class StateTree {
     /** Takes this node's newest state, and passes it on. */
     void publish(ControlState newer) {
         state = newer;
-        if (recentMaps.putIfAbsent(newer.map().version(), newer.map()) == null) {
-            patches.clear();
-            if (recentMaps.size() > KEPT_MAPS) {
-                recentMaps.pollFirstEntry();
-            }
+        changes.keySet().removeIf(step -> step.toVersion != newer.version());
+        recentMaps.putIfAbsent(newer.map().version(), newer.map());
+        if (recentMaps.size() > KEPT_MAPS) {
+            recentMaps.pollFirstEntry();
         }
         followers.wake();
     }
@@ -80,9 +81,15 @@ final class StateTree {
     /** The same, from any of some nodes. */
     CompletableFuture<ControlState.Update> nextFrom(List<String> nodes) {
         ClusterMap known = state.map();
-        return links.rpc()
-                .askAny(nodes, FeedReader.PATIENCE_FOR_NEW_MS, FOLLOW, new Known(state.version(), known.version()))
-                .thenApply(answer -> answer.value().after(known));
+        var asked = links.rpc()
+                .askAny(nodes, FeedReader.PATIENCE_FOR_NEW_MS, FOLLOW, new Known(state.version(), known.version()));
+        return Async.map(links.platform().mainLoop(), asked, answer -> {
+            ControlState.Update update = answer.value().change().after(known);
+            if (update.version() > state.version()) {
+                changes.put(new Step(known.version(), update.version()), answer.value());
+            }
+            return update;
+        });
     }
 
     /** The three that this node follows, which may be the control nodes. */
@@ -105,16 +112,15 @@ final class StateTree {
         return three == 0 ? controllers : below.subList((three - 1) * PARENTS, three * PARENTS);
     }
 
-    private @Nullable StateChange newsFor(Known known) {
+    private @Nullable SharedChange newsFor(Known known) {
         if (state.version() <= known.version) {
             return null;
         }
         ClusterMap before = recentMaps.get(known.mapVersion);
-        if (before == null || known.mapVersion == state.map().version()) {
-            return new StateChange(state.since(known.version), null);
-        }
-        return new StateChange(
-                state.since(state.version()),
-                patches.computeIfAbsent(known.mapVersion, _ -> MapPatch.between(before, state.map())));
+        return before == null
+                ? new SharedChange(new StateChange(state.since(known.version), null))
+                : changes.computeIfAbsent(
+                        new Step(known.mapVersion, state.version()),
+                        _ -> new SharedChange(StateChange.between(before, state)));
     }
 }
