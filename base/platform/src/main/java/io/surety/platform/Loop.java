@@ -53,15 +53,20 @@ public interface Loop extends Executor {
     @SuppressWarnings("FutureReturnValueIgnored") // The callback only hands over to the loop.
     default <T extends @Nullable Object> void when(
             CompletableFuture<T> future, Consumer<? super T> onValue, Consumer<Throwable> onFailure) {
-        future.whenComplete((value, failure) -> execute(() -> {
-            if (failure == null) {
-                onValue.accept(value);
-            } else if (failure instanceof CompletionException && failure.getCause() != null) {
-                onFailure.accept(failure.getCause());
-            } else {
-                onFailure.accept(failure);
-            }
-        }));
+        // Unlike whenComplete, this makes no stack trace for a failure. Those were a quarter of an overloaded loop's
+        // work.
+        future.handle((value, failure) -> {
+            execute(() -> {
+                if (failure == null) {
+                    onValue.accept(value);
+                } else if (failure instanceof CompletionException && failure.getCause() != null) {
+                    onFailure.accept(failure.getCause());
+                } else {
+                    onFailure.accept(failure);
+                }
+            });
+            return true;
+        });
     }
 
     /** For work that must not fail, such as forcing a file: a failure halts the node. */

@@ -130,7 +130,7 @@ final class TrafficMeter {
     }
 
     /** Skips the version and the envelope. */
-    private static ByteReader bodyOf(byte[] message) {
+    static ByteReader bodyOf(byte[] message) {
         ByteReader in = new ByteReader(message);
         in.skip(1);
         var _ = Envelope.read(in);

@@ -160,9 +160,11 @@ public final class Async {
         return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The action cannot fail.
-    private static void always(CompletableFuture<?> future, Runnable action) {
-        future.whenComplete((_, _) -> action.run());
+    static void always(CompletableFuture<?> future, Runnable action) {
+        var _ = future.handle((_, _) -> {
+            action.run();
+            return true;
+        });
     }
 
     /** Runs a step here and now, and gives its outcome to the result. */
@@ -171,13 +173,10 @@ public final class Async {
             Supplier<CompletableFuture<T>> step, CompletableFuture<T> result) {
         attempt(
                 result,
-                () -> step.get().whenComplete((value, failure) -> {
-                    if (failure == null) {
-                        result.complete(value);
-                    } else {
-                        result.completeExceptionally(unwrap(failure));
-                    }
-                }));
+                () -> step.get()
+                        .handle((value, failure) -> failure == null
+                                ? result.complete(value)
+                                : result.completeExceptionally(unwrap(failure))));
     }
 
     /** Runs a step, and fails the result if it throws a refusal. Any other exception is a defect, and halts the loop. */

@@ -42,7 +42,7 @@ public record Links(
         consensus.setRoundTrip(peers::nearestRoundTripMs);
         consensus.setRunning(peers::reachable);
         consensus.setMayLead(false);
-        peers.onCutOffChange(() -> consensus.setMayLead(!peers.cutOff()));
+        peers.onCutOffChange(new LeadWhileInTouch(platform.mainLoop(), peers, consensus));
         peers.start();
         return new Links(
                 platform,

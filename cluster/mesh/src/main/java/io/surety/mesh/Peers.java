@@ -2,6 +2,7 @@ package io.surety.mesh;
 
 import io.surety.api.NodeAddress;
 import io.surety.platform.Platform;
+import io.surety.platform.Stalls;
 import io.surety.platform.TypicalDelay;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
@@ -34,6 +35,9 @@ public final class Peers {
     private static final long PING_PERIOD_MS = 75;
     private static final long REACHABLE_MS = 300;
     static final long MAJORITY_LEASE_MS = 1_200;
+
+    /** A ping waits for its turn at both ends, and so does its answer. */
+    private static final int WAITS_A_PING = 4;
 
     /** Hearsay of a healthy member is younger than this, even among a thousand. */
     private static final long STALE_MS = MAJORITY_LEASE_MS / 2;
@@ -72,6 +76,9 @@ public final class Peers {
     /** The watched nodes, each with the time at which it will have been silent for too long. */
     private final Map<String, Long> silentAtMs = new TreeMap<>();
 
+    private final Stalls stalls = new Stalls();
+    private volatile long starvationMs;
+    private long tickDueAtMs = -Hearsay.NEVER;
     private Hearsay hearsay;
     private volatile List<String> candidates = List.of();
     private Collection<String> standby = List.of();
@@ -173,6 +180,19 @@ public final class Peers {
         return platform.clock().monotonicMs() + MAJORITY_LEASE_MS - STALE_MS < leaseEndMs;
     }
 
+    /**
+     * How far this node's stalls are past those of one that is merely busy. It cannot then tell a slow node from a lost one,
+     * and to call again, or elsewhere, would only add to the work. Safe on any loop.
+     */
+    public long starvationMs() {
+        return starvationMs;
+    }
+
+    /** How much later than usual an answer may be. */
+    long extraPatienceMs() {
+        return WAITS_A_PING * starvationMs;
+    }
+
     public CatalogLease catalogLease() {
         return catalogLease;
     }
@@ -234,6 +254,7 @@ public final class Peers {
 
     private void tick() {
         long nowMs = platform.clock().monotonicMs();
+        noteStall(nowMs);
         review(nowMs);
         Set<String> neighbours = neighbours(nowMs);
         Set<String> watched = new TreeSet<>(neighbours);
@@ -263,7 +284,22 @@ public final class Peers {
                 .orElse(nearestRoundTripMs);
         clusterClock.update(self(), neighbours);
         setPingsWithoutMajority(hasMajority() ? 0 : Math.min(GRACE_PINGS, pingsWithoutMajority + 1));
+        tickDueAtMs = platform.clock().monotonicMs() + PING_PERIOD_MS;
         platform.mainLoop().schedule(PING_PERIOD_MS, this::tick);
+    }
+
+    private void noteStall(long nowMs) {
+        long unheededMs = unheededMs(nowMs);
+        silentAtMs.replaceAll((_, atMs) -> atMs + unheededMs);
+        stalls.add(nowMs, nowMs - tickDueAtMs);
+        starvationMs = Stalls.starvationMs(stalls.repeatedMs(nowMs));
+        tickDueAtMs = -Hearsay.NEVER;
+    }
+
+    /** For how long this node has just sent no pings, which says nothing against the others. After a pause it trusts none. */
+    private long unheededMs(long nowMs) {
+        long lateMs = nowMs - tickDueAtMs;
+        return lateMs > PING_PERIOD_MS && lateMs <= Stalls.LONGEST_MS ? lateMs : 0;
     }
 
     /** A spare stands in for each neighbour that is silent, and all of them do once the lease is in doubt. */
@@ -293,7 +329,7 @@ public final class Peers {
         long lastMs = pingedAtMs.getOrDefault(node, Hearsay.NEVER);
         boolean answered = answeredPingAtMs.getOrDefault(node, Hearsay.NEVER) >= lastMs;
         return reachable(node)
-                ? !answered || nowMs - lastMs > PING_PERIOD_MS * 3 / 2
+                ? nowMs - lastMs > starvationMs + (answered ? PING_PERIOD_MS * 3 / 2 : 0)
                 : answered || nowMs - lastMs >= PROBE_GAP_MS;
     }
 
@@ -352,7 +388,7 @@ public final class Peers {
     private boolean showsContact(String from, long askedAtMs) {
         long nowMs = platform.clock().monotonicMs();
         Spell last = spells.get(from);
-        boolean resumes = last == null || nowMs - last.untilMs > REACHABLE_MS;
+        boolean resumes = last == null || nowMs - last.untilMs > REACHABLE_MS + extraPatienceMs();
         long sinceMs = last == null || resumes ? nowMs : last.sinceMs;
         spells.put(from, new Spell(sinceMs, nowMs));
         if (resumes && candidates.contains(from)) {
@@ -364,7 +400,8 @@ public final class Peers {
     /** How many candidates still answer others, but not this node. */
     private long shunning(long nowMs) {
         return candidates.stream()
-                .filter(node -> hearsay.answersOnlyOthers(node, REACHABLE_MS, nowMs - MAJORITY_LEASE_MS))
+                .filter(node ->
+                        hearsay.answersOnlyOthers(node, REACHABLE_MS + extraPatienceMs(), nowMs - MAJORITY_LEASE_MS))
                 .count();
     }
 
@@ -375,14 +412,15 @@ public final class Peers {
                 : hearsay.majorityHeardAtMs() + MAJORITY_LEASE_MS;
         catalogLease.renew(hearsay);
         Roster roster = hearsay.roster();
+        long fairMs = nowMs - unheededMs(nowMs) - extraPatienceMs();
         boolean[] recent = new boolean[roster.size()];
         for (int number = 0; number < recent.length; number++) {
-            recent[number] = nowMs - hearsay.heardAtMs(number) <= MAJORITY_LEASE_MS;
+            recent[number] = fairMs - hearsay.heardAtMs(number) <= MAJORITY_LEASE_MS;
         }
         silentAtMs.forEach((node, atMs) -> {
             if (isPeer(node)) {
                 recent[roster.numberOf(node)] =
-                        nowMs <= atMs || (links.excuses(node) && hearsay.vouchedSince(node, nowMs - STALE_MS));
+                        fairMs <= atMs || (links.excuses(node) && hearsay.vouchedSince(node, nowMs - STALE_MS));
             }
         });
         if (!Arrays.equals(recent, answeringByNumber)) {

@@ -131,7 +131,7 @@ public final class Rpc {
     public <Q, A> CompletableFuture<Answer<A>> askInTurn(
             List<String> replicas, int first, long patienceMs, Method<Q, A> method, Q request) {
         boolean detour = mayBeCutFromMost(replicas);
-        long waitMs = detour ? 0 : patienceMs;
+        long waitMs = detour || patienceMs == 0 ? 0 : patienceMs + peers.extraPatienceMs();
         CompletableFuture<Answer<A>> result = new CompletableFuture<>();
         Rivals rivals = new Rivals((waitMs == 0 || first > 1) && replicas.size() > 1, result::isDone);
         Race<A> race = new Race<>(

@@ -33,7 +33,7 @@ final class Timeouts {
     <A> CompletableFuture<A> watch(String node, CompletableFuture<A> call) {
         Watched watched = new Watched(node, clock.monotonicMs() + Rpc.TIMEOUT_MS, call);
         calls.add(watched);
-        var _ = call.whenComplete((_, _) -> watched.call = null);
+        Async.always(call, () -> watched.call = null);
         return call;
     }
 

@@ -24,10 +24,9 @@ public final class Waiters {
         if (!attempt.getAsBoolean()) {
             waiting.add(attempt);
             // Only a request that was not answered needs a step of its own.
-            var _ = Async.within(loop, timeoutMs, what, result).whenComplete((_, failure) -> {
-                if (failure != null) {
-                    loop.execute(() -> waiting.remove(attempt));
-                }
+            var _ = Async.within(loop, timeoutMs, what, result).exceptionally(_ -> {
+                loop.execute(() -> waiting.remove(attempt));
+                return null;
             });
         }
         return result;

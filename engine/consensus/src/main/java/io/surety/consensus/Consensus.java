@@ -102,6 +102,8 @@ public final class Consensus {
                 () -> generation.getAsLong(),
                 (node, latest) -> onGeneration.accept(node, latest),
                 replicas::size);
+        // Even with no group, so that a first one begins with the patience that this node's stalls call for.
+        ticker.start();
     }
 
     /** Reads what is stored again, after the directory has been changed. No replica may have been opened. */
@@ -138,7 +140,6 @@ public final class Consensus {
         if (earlier != null && !earlier.closeIfDeleted()) {
             throw new IllegalStateException("group " + spec.name() + " is already open");
         }
-        host.ticker().start();
         Replica<R> replica = new Replica<>(host, spec, unopened.remove(spec.name()), machine, machineLoop);
         replicas.put(spec.name(), replica);
         return replica;
@@ -252,14 +253,12 @@ public final class Consensus {
 
     private void tick() {
         replicas.values().removeIf(Replica::closeIfDeleted);
+        watch.setPace();
         watch.tick();
         List.copyOf(replicas.values()).forEach(Replica::tick);
         host.mail().tick();
         host.handOffs().flush();
         trimPages();
-        if (replicas.isEmpty()) {
-            host.ticker().stop();
-        }
     }
 
     /** Spare pages take the place of garbage, so they are not charged. They go first when the heap runs short. */

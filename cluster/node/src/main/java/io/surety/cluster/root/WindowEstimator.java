@@ -7,8 +7,10 @@ import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
+import io.surety.mesh.Peers;
 import io.surety.mesh.Rpc;
 import io.surety.operators.counts.RankBounds;
+import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import java.math.BigDecimal;
@@ -34,6 +36,9 @@ final class WindowEstimator {
     private static final long PATIENCE_MS = 250;
     private static final int ATTEMPTS = 2;
 
+    /** A look calls every partition. After one that fails, a starved node rests for so many times its starvation. */
+    private static final int REST_FACTOR = 20;
+
     private final NodeServices services;
     private final Loop loop;
     private final RangeDirectory directory;
@@ -41,6 +46,7 @@ final class WindowEstimator {
     private final long seconds;
     private @Nullable Estimate lastExact;
     private @Nullable Estimate lastSeen;
+    private long restUntilMs = Long.MIN_VALUE;
 
     /**
      * A window as far as it can be seen.
@@ -76,13 +82,20 @@ final class WindowEstimator {
 
     /** Never fails: if a range's owners do not answer, what was last known is carried over, at a wider bound. */
     CompletableFuture<Estimate> estimate(StreamEntry stream, long slide) {
+        Clock clock = services.links().platform().clock();
+        Peers peers = services.links().peers();
+        if (clock.monotonicMs() < restUntilMs && peers.starvationMs() > 0) {
+            return CompletableFuture.completedFuture(fromWhatIsKnown(stream, slide));
+        }
         CompletableFuture<Optional<Estimate>> seen =
                 look(stream, slide, ATTEMPTS).thenApply(Optional::of);
         return Async.map(
                 loop,
                 Async.orElse(Async.within(loop, PATIENCE_MS, "the range owners", seen), Optional.empty()),
                 fresh -> {
-                    fresh.ifPresent(estimate -> lastSeen = estimate);
+                    fresh.ifPresentOrElse(
+                            estimate -> lastSeen = estimate,
+                            () -> restUntilMs = clock.monotonicMs() + REST_FACTOR * peers.starvationMs());
                     return fromWhatIsKnown(stream, slide);
                 });
     }

@@ -33,6 +33,9 @@ final class Elections {
     /** One that is not fit to lead stands by itself only this much later, in case no other is able to. */
     private static final int UNFIT_WAIT_MS = 3_000;
 
+    /** Nodes hear of a new group at different times, and the first to hear would otherwise lead all that it is in. */
+    private static final int FIRST_TURN_MS = 400;
+
     /** Requests for pre-votes that leave this close together have crossed. */
     private static final int CROSSING_MS = 20;
 
@@ -275,6 +278,9 @@ final class Elections {
         if (lastLeader != null && line.remove(lastLeader)) {
             line.sort(Comparator.comparingInt(watch::coldness));
             line.addLast(lastLeader);
+        }
+        if (core.term() == 0) {
+            return (long) Math.max(0, line.indexOf(seat.self())) * FIRST_TURN_MS;
         }
         long lagMs = seat.lagMs();
         boolean placedAsCold = line.contains(lastLeader) && watch.coldness(seat.self()) >= 0;

@@ -1,6 +1,7 @@
 package io.surety.consensus.replica;
 
 import io.surety.platform.Platform;
+import io.surety.platform.Stalls;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,11 @@ public final class LeaderWatch {
 
     /** Past this, a node soon counts as cut off anyway. */
     private static final int MOST_PATIENCE_MS = 1_000;
+
+    /** Starved nodes beat more slowly, but not below this rate over all their peers. With few peers there is little to save. */
+    private static final int MOST_BEAT_MS_A_PEER = 8;
+
+    private static final int SLOWEST_BEAT_MS = 4 * Ticker.BEAT_MS;
 
     private final Platform platform;
     private final Ticker ticker;
@@ -74,6 +80,9 @@ public final class LeaderWatch {
     }
 
     public void watchFor(long durationMs) {
+        if (ticker.isSlowed()) {
+            return;
+        }
         untilMs = watching ? Math.max(untilMs, nowMs() + durationMs) : nowMs() + durationMs;
         if (!watching) {
             peers.values().removeIf(peer -> nowMs() - peer.beatAtMs > FORGET_MS && peer.stallMs == 0);
@@ -146,7 +155,25 @@ public final class LeaderWatch {
     }
 
     private double slackMs(String node, Peer peer) {
-        return Math.max(peer.slackMs, (double) patienceMs(node));
+        return Math.max(peer.slackMs, (double) ticker.fromRealMs(patienceMs(node)));
+    }
+
+    /**
+     * Among many nodes, beats and their answers are half of all messages. So where most are starved, all beat more slowly,
+     * within the patience that they have for each other. One that is starved alone keeps the pace, or is replaced.
+     */
+    public void setPace() {
+        long starvationMs = Stalls.starvationMs(ticker.stallMs());
+        long[] theirsMs = starvationMs == 0
+                ? new long[0]
+                : peers.values().stream()
+                        .filter(peer -> nowMs() - peer.heardAtMs < 2 * MOST_PATIENCE_MS)
+                        .mapToLong(peer -> Stalls.starvationMs(peer.stallMs))
+                        .sorted()
+                        .toArray();
+        long sharedMs = theirsMs.length == 0 ? 0 : Math.min(starvationMs, theirsMs[theirsMs.length / 2]);
+        long slowestMs = Math.clamp((long) MOST_BEAT_MS_A_PEER * theirsMs.length, Ticker.BEAT_MS, SLOWEST_BEAT_MS);
+        ticker.setBeatMs(Math.min(Ticker.BEAT_MS + sharedMs, slowestMs));
     }
 
     /** Called whenever the ticker wakes. */

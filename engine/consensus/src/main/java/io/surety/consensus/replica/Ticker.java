@@ -2,11 +2,13 @@ package io.surety.consensus.replica;
 
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
+import io.surety.platform.Stalls;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One timer for all of a node's replicas, so that their heartbeats travel together. Its time leaves out the node's own
- * pauses: a peer is not silent just because nobody was listening.
+ * pauses: a peer is not silent just because nobody was listening. It can also be slowed, and every limit then stretches
+ * with the beat.
  */
 public final class Ticker {
     static final int BEAT_MS = 40;
@@ -20,8 +22,9 @@ public final class Ticker {
     private final Runnable onAlarm;
     private final Stalls stalls = new Stalls();
     private Loop.@Nullable Timer timer;
-    private long nowMs;
-    private long settledAtMs;
+    private long beatMs = BEAT_MS;
+    private double nowMs;
+    private double settledAtMs;
 
     // By the monotonic clock.
     private long wokeAtMs;
@@ -44,15 +47,28 @@ public final class Ticker {
         }
     }
 
-    public void stop() {
-        if (timer != null) {
-            timer.cancel();
-            timer = null;
-        }
+    long nowMs() {
+        return (long) (nowMs + stepMs(monotonicMs() - wokeAtMs));
     }
 
-    long nowMs() {
-        return nowMs + Math.min(monotonicMs() - wokeAtMs, MAX_STEP_MS);
+    /** Takes the real time between ticks from now on. */
+    void setBeatMs(long realMs) {
+        nowMs += stepMs(monotonicMs() - wokeAtMs);
+        beatMs = realMs;
+        nowMs -= stepMs(monotonicMs() - wokeAtMs);
+    }
+
+    boolean isSlowed() {
+        return beatMs > BEAT_MS;
+    }
+
+    /** So much real time, in this timer's. */
+    long fromRealMs(long realMs) {
+        return realMs * BEAT_MS / beatMs;
+    }
+
+    private double stepMs(long realMs) {
+        return Math.min((double) (realMs * BEAT_MS) / (double) beatMs, MAX_STEP_MS);
     }
 
     /** Brings forward a tick that would come soon. */
@@ -74,7 +90,7 @@ public final class Ticker {
 
     /** Whether the node has just been paused, so that the messages that it is reading may be old. */
     boolean justResumed() {
-        return monotonicMs() - wokeAtMs > PAUSE_MS || nowMs < settledAtMs;
+        return fromRealMs(monotonicMs() - wokeAtMs) > PAUSE_MS || nowMs < settledAtMs;
     }
 
     /** Whether the node was kept from running until just now, if only briefly, so that a message may have waited here. */
@@ -90,15 +106,15 @@ public final class Ticker {
     private void wake() {
         long elapsedMs = monotonicMs() - wokeAtMs;
         wokeAtMs += elapsedMs;
-        nowMs += Math.min(elapsedMs, MAX_STEP_MS);
-        if (elapsedMs > PAUSE_MS) {
+        nowMs += stepMs(elapsedMs);
+        if (fromRealMs(elapsedMs) > PAUSE_MS) {
             settledAtMs = nowMs + PAUSE_MS;
         }
         stalls.add(wokeAtMs, wokeAtMs - wakeAtMs);
         wokeLateAtMs = wokeAtMs - wakeAtMs > LATE_MS ? wokeAtMs : wokeLateAtMs;
         boolean due = wokeAtMs >= tickAtMs;
         if (due) {
-            tickAtMs = wokeAtMs + BEAT_MS;
+            tickAtMs = wokeAtMs + beatMs;
         }
         wakeAt(tickAtMs);
         (due ? onTick : onAlarm).run();
