@@ -108,7 +108,7 @@ final class TrafficMeter {
         all.add(to, message);
     }
 
-    private String causeOf(byte[] message) {
+    String causeOf(byte[] message) {
         return switch (KINDS[message[1]]) {
             case ASK_IDENTITY, IDENTITY, ASK_PROMISE, PROMISE -> "forming";
             case PING, PONG, NOT_THE_HOLDER -> "pings";

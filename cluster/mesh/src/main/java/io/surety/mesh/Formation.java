@@ -264,9 +264,9 @@ public final class Formation {
         }
         Identity known = identity;
         boolean doubting = known != null && !known.unconfirmed().isEmpty();
-        boolean lost = known == null || known.hasMoved(messenger.self()) || periods >= PERIODS_TO_JOIN;
-        if (periods++ >= nextSeedPeriod
-                && (doubting || (lost && !messenger.generation().joined()))) {
+        boolean lost = !messenger.generation().joined()
+                && (known == null || known.hasMoved(messenger.self()) || periods >= PERIODS_TO_JOIN);
+        if (periods++ >= nextSeedPeriod && (doubting || lost)) {
             askSeeds();
             if (known != null && doubting) {
                 // A controller hears from nodes that no seed does.

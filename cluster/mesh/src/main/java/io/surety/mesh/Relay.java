@@ -18,6 +18,8 @@ public final class Relay {
     /** Each level gives up this much sooner than the one above, so that what it has gathered arrives in time. */
     private static final long RETURN_MS = 75;
 
+    private static final int MOST_REPLIES_READ_ON_MAIN = 32;
+
     private static final Codec<List<String>> IDS = Codec.STRING.list();
     private static final Method<Errand, List<Answer<byte[]>>> RELAY = new Method<>(
             "relay",
@@ -53,7 +55,9 @@ public final class Relay {
     public <Q, A> CompletableFuture<SortedMap<String, A>> askAll(
             List<String> nodes, long patienceMs, Method<Q, A> method, Q request) {
         Errand errand = new Errand(method.name(), method.request().encode(request), patienceMs, nodes);
-        return Async.map(loop, Async.call(loop, () -> run(errand, false)), answers -> {
+        // A thousand replies take as long to read as one large document.
+        Loop reader = nodes.size() > MOST_REPLIES_READ_ON_MAIN ? platform.documentLoop() : loop;
+        return Async.map(reader, Async.call(loop, () -> run(errand, false)), answers -> {
             SortedMap<String, A> replies = new TreeMap<>();
             answers.forEach(answer -> replies.put(answer.node(), method.reply().decode(answer.value())));
             return replies;

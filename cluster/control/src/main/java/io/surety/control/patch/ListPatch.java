@@ -11,6 +11,11 @@ public record ListPatch<T>(List<Run<T>> runs) {
     public record Run<T>(int from, int to, List<T> added) {}
 
     static <T> ListPatch<T> between(List<T> before, List<T> after) {
+        // Most lists are as they were, and then hold the very same entries, which is far quicker to see than to hash
+        // them.
+        if (!before.isEmpty() && before.equals(after)) {
+            return new ListPatch<>(List.of(new Run<>(0, before.size(), List.of())));
+        }
         Map<T, Integer> places = new HashMap<>();
         for (int place = 0; place < before.size(); place++) {
             places.putIfAbsent(before.get(place), place);

@@ -43,6 +43,7 @@ final class RowProgress {
     private final NavigableMap<Integer, Followed> partitions = new TreeMap<>();
     private final Poller<PartitionCalls.RowsReached> poller;
     private List<PartitionEntry> entries = List.of();
+    private long updatedAt = Long.MIN_VALUE;
     private boolean stopped;
 
     private record Count(long rows, long readings) {
@@ -92,6 +93,12 @@ final class RowProgress {
 
     /** Follows the partitions that hold slides past the decided one. */
     void update(StreamEntry stream, TaskEntry task, long decided) {
+        // It is called at each branch's answer, and looks at every partition.
+        if (decided == updatedAt && stream.partitions().equals(entries)) {
+            passOnCounts();
+            return;
+        }
+        updatedAt = decided;
         List<Followed> added = new ArrayList<>();
         if (task.plan().keyed() != null && !stream.partitions().equals(entries)) {
             entries = stream.partitions();
@@ -332,6 +339,7 @@ final class RowProgress {
                     followed.through = reached.through();
                     reached.failures().forEach(run -> run.appendTo(followed.failures));
                     followed.counts.note(reached.through(), reached.rowCount());
+                    followed.counts.forgetBefore(updatedAt);
                     followed.progressedAtMs = services.links().clock().nowMs();
                     services.control().inGoodTime(loop, streamId, followed.through + 1, () -> follow(followed));
                     onProgress.run();
