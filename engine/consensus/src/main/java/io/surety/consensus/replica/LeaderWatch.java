@@ -27,6 +27,9 @@ public final class LeaderWatch {
 
     private static final double SLACK_DECAY = 1 / 4_000.0;
 
+    /** The slack stays this far above a lateness that keeps coming, where it would decay until that set off an election. */
+    private static final int NEAR_MISS_MS = 5;
+
     /** A busy node's next stall is often this much longer than one that it has had twice. */
     private static final int STALL_MARGIN = 2;
 
@@ -60,7 +63,8 @@ public final class LeaderWatch {
 
         void learn(long nowMs) {
             if ((double) overdueMs(nowMs) <= slackMs) {
-                slackMs = Math.max(LEAST_SLACK_MS, slackMs - SLACK_DECAY * (double) (nowMs - heardAtMs));
+                long leastMs = Math.max(LEAST_SLACK_MS, overdueMs(nowMs) + NEAR_MISS_MS);
+                slackMs = Math.max((double) leastMs, slackMs - SLACK_DECAY * (double) (nowMs - heardAtMs));
             } else if (nowMs - beatAtMs < Elections.TIMEOUT_MS) {
                 slackMs += SLACK_STEP_MS;
             }
