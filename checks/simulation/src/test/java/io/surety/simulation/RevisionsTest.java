@@ -45,7 +45,7 @@ class RevisionsTest {
     private static final String READER =
             "SELECT home, SUM(a) AS a FROM HOP(TABLE t, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '3' SECOND) GROUP BY window_end, home";
 
-    private final Grid grid = new Grid(1, 3);
+    private Grid grid = new Grid(1, 3);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -112,6 +112,38 @@ class RevisionsTest {
         grid.run(30);
         assertThat(grid.results("t", from, from + decided.size() - 1)).isEqualTo(decided);
         assertThat(check(from, now() - 5, "before", "after")).containsOnlyKeys(1, 2);
+    }
+
+    /** The last control node is cut off for a while, and its log may lack the revision, the switch, or the old one's last results. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 14", "2, 12", "14, 1"})
+    void itOutlivesTwoOfThreeControlNodes(int cutOffAfter, int forSeconds) {
+        grid = new Grid(1, 5);
+        // It takes the control nodes, so that the readings lose only one replica.
+        grid.apply(
+                "streams: {first: {columns: {ts: TIMESTAMP, k: BIGINT}, time: ts, key: [k], lateness: 3s, partitions: 1}}");
+        start("partitions: 1, retain: 10m", NEW);
+        grid.apply(task("t", NEW, 2, ""));
+        grid.run(cutOffAfter);
+        grid.simulation.network().isolate(grid.cluster.machine(2).address());
+        grid.run(forSeconds);
+        TaskStatus published = status();
+        Map<Integer, Long> before = check(published.first(), published.newest(), "before", "after");
+        grid.simulation.schedule(100, grid.simulation.network()::healAll);
+        TwoLostNodes.loseAndRecover(grid, 2, 0, 1);
+        grid.run(20);
+
+        long from = published.first();
+        try {
+            var _ = grid.results("t", from, from);
+        } catch (ResultsGoneException givenUp) {
+            from = givenUp.oldest();
+            assertThat(from).isEqualTo(before.get(2));
+        }
+        Map<Integer, Long> after = check(from, now() - 6, "before", "after");
+        assertThat(after.get(2))
+                .isGreaterThan(before.containsKey(2) ? 0 : published.newest())
+                .isEqualTo(before.getOrDefault(2, after.get(2)));
     }
 
     @Test
@@ -257,9 +289,10 @@ class RevisionsTest {
 
     /** Returns the first window_end of each revision. */
     private Map<Integer, Long> check(long from, long through, String first, String later) {
-        List<JsonNode> results = grid.results("t", from, through);
-        List<JsonNode> before = grid.results(first, from, through);
-        List<JsonNode> after = grid.results(later, from, through);
+        ResultQuery query = Homes.query(from, through, ResultQuery.Rows.ALL);
+        List<JsonNode> results = Results.read(grid.cluster, 0, "t", query);
+        List<JsonNode> before = Results.read(grid.cluster, 0, first, query);
+        List<JsonNode> after = Results.read(grid.cluster, 0, later, query);
         assertThat(results).hasSize((int) (through - from + 1));
         assertThat(results.stream().map(result -> result.get("revision").asInt()))
                 .isSorted();

@@ -1,8 +1,11 @@
 package io.surety.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.query.manifest.WebhookDefinition;
+import io.surety.query.plan.LocalCalendar;
+import io.surety.query.plan.Schedule;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,7 @@ public interface Webhooks {
      * A webhook that a node is to send.
      *
      * @param generation the control state's version that began it. Unlike an id, that rises even if all disks go back.
+     * @param calendar its task's, if that has one. It is not stored.
      */
     record Duty(
             long id,
@@ -49,15 +53,28 @@ public interface Webhooks {
             WebhookDefinition definition,
             long taskId,
             long slideSeconds,
-            Cursor cursor) {
+            Cursor cursor,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            LocalCalendar calendar) {
+        public Duty(
+                long id, long generation, WebhookDefinition definition, long taskId, long slideSeconds, Cursor cursor) {
+            this(id, generation, definition, taskId, slideSeconds, cursor, null);
+        }
+
         public Duty at(Cursor moved) {
-            return new Duty(id, generation, definition, taskId, slideSeconds, moved);
+            return new Duty(id, generation, definition, taskId, slideSeconds, moved, calendar);
+        }
+
+        public Duty under(@Nullable LocalCalendar other) {
+            return new Duty(id, generation, definition, taskId, slideSeconds, cursor, other);
         }
 
         /** The results that a cursor owes before a given one, if any. */
         public @Nullable Missed missedBefore(Cursor reached, long windowEnd) {
-            long results = (windowEnd - reached.owedFrom()) / slideSeconds;
-            return results == 0 ? null : new Missed(windowEnd - results * slideSeconds, windowEnd - slideSeconds);
+            Schedule ends = calendar == null ? Schedule.every(slideSeconds, windowEnd) : Schedule.of(calendar);
+            long first = ends.endFrom(reached.owedFrom());
+            return first >= windowEnd ? null : new Missed(first, ends.endBefore(windowEnd));
         }
     }
 

@@ -215,7 +215,7 @@ public final class ManifestCompiler {
         try {
             // The steps that other tasks have began later than this one may, and must not wait for its past.
             String own = "_of_" + name + (revision == 1 ? "" : "_" + revision);
-            PlannedQuery query = requireRoom(from == null ? planWithHistory(sql, own) : plan(sql, own));
+            PlannedQuery query = requireRoom(from == null ? planWithHistory(sql, own, runs) : plan(sql, own));
             if (from != null && !query.plan().schedule().isEnd(from)) {
                 Schedule ends = query.plan().schedule();
                 throw entry.get("from")
@@ -234,14 +234,14 @@ public final class ManifestCompiler {
         return new ManifestCompiler(current, Entry.parse("{}")).plan(sql, "");
     }
 
-    private PlannedQuery planWithHistory(String sql, String ownSuffix) {
+    private PlannedQuery planWithHistory(String sql, String ownSuffix, boolean revises) {
         PlannedQuery sharing = plan(sql, "");
         SharedHistory history = new SharedHistory(current, sharing, this::stream);
         if (!history.exists()) {
             return sharing;
         }
         PlannedQuery apart = plan(sql, ownSuffix);
-        return history.isLostUnless(apart) ? apart : sharing;
+        return history.isLostUnless(apart, revises) ? apart : sharing;
     }
 
     /** @param suffix goes in the names of its steps. Tasks share the steps that have one name. */

@@ -39,9 +39,8 @@ final class PlanPrinter {
     }
 
     private List<String> print() {
-        Schedule.EvenSteps steps = plan.schedule().evenSteps();
-        lines.add("a result every " + Durations.format(steps.stepSeconds() * 1000)
-                + (steps.offsetSeconds() == 0 ? "" : ", offset by " + Durations.format(steps.offsetSeconds() * 1000)));
+        lines.add("a result every "
+                + (plan.calendar() == null ? evenly(plan.schedule().evenSteps()) : plan.calendar()));
         for (GlobalAggregate global : plan.globals()) {
             lines.add("from value-range counts: " + global.name() + " = "
                     + aggregate(global.kind(), global.quantile(), measure(global.measure())) + " over "
@@ -64,14 +63,20 @@ final class PlanPrinter {
         return lines;
     }
 
+    private static String evenly(Schedule.EvenSteps steps) {
+        return Durations.format(steps.stepSeconds() * 1000)
+                + (steps.offsetSeconds() == 0 ? "" : ", offset by " + Durations.format(steps.offsetSeconds() * 1000));
+    }
+
     private void window(WindowAggregation window) {
         List<String> groups = new ArrayList<>();
         window.keyPositions()
                 .forEach(position -> groups.add(column(schema.keyColumns().get(position))));
         window.valueGroups().forEach(value -> groups.add(text(value, true)));
-        lines.add(
-                "  window of " + Durations.format(window.windowSeconds() * 1000) + clause("where", window.where(), true)
-                        + " by (" + String.join(", ", groups) + "): " + join(window.aggregates(), this::aggregate));
+        lines.add("  window of "
+                + (plan.calendar() == null ? Durations.format(window.windowSeconds() * 1000) : "a " + plan.calendar())
+                + clause("where", window.where(), true) + " by (" + String.join(", ", groups) + "): "
+                + join(window.aggregates(), this::aggregate));
     }
 
     private void branch(String yields, Gather.Branch branch) {

@@ -38,11 +38,16 @@ final class SharedHistory {
     }
 
     /** @param apart the same query with steps of its own. It still lists those of the tasks that it reads. */
-    boolean isLostUnless(PlannedQuery apart) {
+    boolean isLostUnless(PlannedQuery apart, boolean revises) {
         Set<String> shared = stepsOf(sharing.upstream());
         shared.removeAll(stepsOf(apart.upstream()));
         shared.retainAll(stepsOf(Upstream.of(running.tasks())));
-        if (!retaining.stream().allMatch(StreamDefinition::wallClock)) {
+        boolean live = retaining.stream().allMatch(StreamDefinition::wallClock);
+        if (sharing.plan().calendar() != null && (live || revises)) {
+            // It needs the parts of the day or month that has begun.
+            return !shared.isEmpty() && !isKept(sharing.stream(), sharing.plan());
+        }
+        if (!live) {
             // It starts at the oldest reading.
             return !shared.isEmpty();
         }

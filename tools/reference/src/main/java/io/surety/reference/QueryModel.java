@@ -1,5 +1,9 @@
 package io.surety.reference;
 
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +44,22 @@ public final class QueryModel {
     /** A task whose result at each window_end is that of one of its revisions. */
     public static QueryModel revised(long slideSeconds, LongFunction<QueryModel> revisionAt) {
         return new QueryModel(slideSeconds, end -> revisionAt.apply(end).at(end).stream());
+    }
+
+    /** Local days or months, by the JDK's own rules. It has no rows at any second that ends none. */
+    public static QueryModel local(List<Map<String, Object>> readings, ZoneId zone, ChronoUnit unit) {
+        LongFunction<LocalDate> periodOf = timeMs -> {
+            LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(timeMs), zone);
+            return unit == ChronoUnit.MONTHS ? date.withDayOfMonth(1) : date;
+        };
+        return new QueryModel(
+                1,
+                end -> readings.stream()
+                        .filter(row -> periodOf.apply(timeOf(row))
+                                        .plus(1, unit)
+                                        .atStartOfDay(zone)
+                                        .toEpochSecond()
+                                == end));
     }
 
     public long slideSeconds() {

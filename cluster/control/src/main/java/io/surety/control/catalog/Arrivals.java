@@ -1,6 +1,7 @@
 package io.surety.control.catalog;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
@@ -9,6 +10,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ final class Arrivals {
         this.withFrom = manifest.tasks().stream()
                 .filter(task -> task.from() != null && before.task(task.name()).isEmpty())
                 .toList();
+        manifest.tasks().stream()
+                .filter(task -> before.task(task.name()).isEmpty() || RevisionEdits.revises(before, task))
+                .forEach(task -> notePanes(before, task));
         withFrom.forEach(this::noteFrom);
         manifest.tasks().stream()
                 .filter(task -> RevisionEdits.revises(before, task))
@@ -93,6 +98,21 @@ final class Arrivals {
             noteFrom(revised.withFrom(present.bounds().from()));
         } else if (!stream.definition().wallClock()) {
             noteFrom(revised.withFrom(Math.max(first, present.resultAfter(draft.dueThrough(stream)))));
+        }
+    }
+
+    /** A live day or month that has begun can be answered in full if its parts reach back through the retained readings. */
+    private void notePanes(ClusterMap before, TaskDefinition task) {
+        Upstream steps = Upstream.of(List.of(task));
+        boolean retained = steps.streams().stream()
+                .flatMap(derived -> before.stream(
+                        Objects.requireNonNull(derived.derivation()).clock())
+                        .stream())
+                .anyMatch(clock ->
+                        clock.definition().wallClock() && clock.definition().retainMs() > 0);
+        if (retained && task.from() == null && task.plan().calendar() != null) {
+            noteFrom(task.withFrom(task.plan().resultAfter(StreamSchema.slideOf(draft.clusterTimeMs()))));
+            froms.remove(task.name());
         }
     }
 

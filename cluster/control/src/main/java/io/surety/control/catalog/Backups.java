@@ -102,9 +102,7 @@ public record Backups(
 
         private long lastResultOf(TaskEntry task) {
             Long wholeFrom = doubt == null ? Long.valueOf(to) : doubt.confirmedFrom;
-            return wholeFrom == null
-                    ? Long.MAX_VALUE
-                    : Math.max(to, wholeFrom) + GlobalWindow.longestSeconds(task.plan()) - 1;
+            return wholeFrom == null ? Long.MAX_VALUE : GlobalWindow.lastHolding(task.plan(), Math.max(to, wholeFrom));
         }
 
         private boolean doubts(StreamEntry table) {

@@ -1,6 +1,7 @@
 package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.surety.query.plan.QueryPlan;
 import java.util.Locale;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +45,17 @@ public record Doubt(
         }
     }
 
-    /** The last window_end that it touches, of a task with such a window. */
-    public long lastResult(long windowSeconds) {
+    /** The last window_end that it touches, of a task with this plan. */
+    public long lastResult(QueryPlan plan) {
         if (through == null) {
             return Long.MAX_VALUE;
         }
-        return cause == Cause.DECIDED_AGAIN ? through : through + windowSeconds - 1;
+        return cause == Cause.DECIDED_AGAIN ? through : GlobalWindow.lastHolding(plan, through);
+    }
+
+    /** Long.MAX_VALUE until that is known. */
+    public long lastSlide() {
+        return through == null ? Long.MAX_VALUE : through;
     }
 
     public boolean covers(long slide) {

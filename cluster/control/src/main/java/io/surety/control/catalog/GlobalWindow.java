@@ -7,6 +7,7 @@ import io.surety.query.plan.Measure;
 import io.surety.query.plan.QueryPlan;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,9 +18,11 @@ public record GlobalWindow(Measure measure, long seconds) {
         return new GlobalWindow(aggregate.measure(), aggregate.windowSeconds());
     }
 
-    /** The window that counts a result's {@code slide_readings}. Any unfiltered counts that the task has will do. */
+    /** The window that counts a result's {@code slide_readings}. Any unfiltered counts that the task has will do.
+     * Counts have one length, so under a calendar the partitions count them, and this only tells which slides have closed. */
     public static GlobalWindow newestSlideOf(QueryPlan plan) {
-        long stepSeconds = plan.schedule().evenSteps().stepSeconds();
+        long stepSeconds =
+                plan.calendar() != null ? 1 : plan.schedule().evenSteps().stepSeconds();
         Integer weight = plan.weightColumn();
         if (weight != null) {
             return new GlobalWindow(new Measure(new Expression.Input(weight, ColumnType.BIGINT), null), stepSeconds);
@@ -43,6 +46,21 @@ public record GlobalWindow(Measure measure, long seconds) {
         return allOf(plan).stream()
                 .mapToLong(GlobalWindow::seconds)
                 .reduce(plan.keyed() == null ? 0 : plan.keyed().longestWindowSeconds(), Math::max);
+    }
+
+    /** No result past the returned slide depends on the given one. */
+    public static long lastHolding(QueryPlan plan, long slide) {
+        return plan.calendar() == null
+                ? slide + longestSeconds(plan) - 1
+                : plan.schedule()
+                        .endFrom(slide + Objects.requireNonNull(plan.keyed()).lookBackSeconds());
+    }
+
+    /** A result depends on the slides past the returned one. */
+    public static long heldAfter(QueryPlan plan, long windowEnd) {
+        return plan.calendar() == null
+                ? windowEnd - longestSeconds(plan)
+                : Objects.requireNonNull(plan.keyed()).readsAfter(plan.schedule(), windowEnd);
     }
 
     /** The windows that some tasks keep over one measure. */

@@ -27,7 +27,7 @@ final class InexactHistory {
         if (through == null) {
             long last =
                     graph.tasksRead(task).stream().mapToLong(this::lastResultOf).reduce(NEVER, Math::max);
-            through = last == NEVER ? NEVER : last + GlobalWindow.longestSeconds(task.plan()) - 1;
+            through = last == NEVER ? NEVER : GlobalWindow.lastHolding(task.plan(), last);
             readByTask.put(task.id(), through);
         }
         return through;

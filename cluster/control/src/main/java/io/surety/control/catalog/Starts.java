@@ -50,7 +50,9 @@ final class Starts {
             after = Math.max(stream.origin(), from - 1);
         }
         KeyedPlan keyed = task.plan().keyed();
-        if (keyed != null) {
+        if (task.plan().calendar() != null && blocksFloor > stream.origin()) {
+            after = Math.max(after, GlobalWindow.lastHolding(task.plan(), blocksFloor));
+        } else if (keyed != null) {
             after = Math.max(after, wholeAfter(stream, blocksFloor, keyed.longestWindowSeconds()));
         }
         after = Math.max(Math.max(after, task.warmsUp() ? after : task.shownAfter()), labelledAfter(draft, task));
@@ -134,7 +136,7 @@ final class Starts {
             Revisions revisions = Revisions.of(draft.map(), input);
             long expired = revisions.unreadableThrough(draft);
             if (expired >= Objects.requireNonNull(revisions.first())) {
-                after = Math.max(after, expired + GlobalWindow.longestSeconds(task.plan()) - 1);
+                after = Math.max(after, GlobalWindow.lastHolding(task.plan(), expired));
             }
         }
         return after;

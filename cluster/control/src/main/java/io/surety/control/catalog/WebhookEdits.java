@@ -66,7 +66,7 @@ public final class WebhookEdits {
                         draft.version(),
                         wanted,
                         task.taskId(),
-                        task.schedule().evenSteps().stepSeconds(),
+                        task.schedule().longestStepSeconds(),
                         start),
                 before == null ? "" : before.node()));
         draft.record((before == null ? "added" : "changed") + " webhook " + wanted.name(), "requested");

@@ -23,9 +23,8 @@ public record WebhookEntry(Webhooks.Duty duty, String node) {
 
     /** One that was added before its task started could not name its first result. */
     public Webhooks.Duty dutyFor(TaskEntry started) {
-        return duty.cursor().windowEnd() > started.start()
-                ? duty
-                : duty.at(Webhooks.Cursor.before(started.start() + 1));
+        Webhooks.Duty due = duty.under(started.plan().calendar());
+        return due.cursor().windowEnd() > started.start() ? due : due.at(Webhooks.Cursor.before(started.start() + 1));
     }
 
     /** The node that is to send it. */

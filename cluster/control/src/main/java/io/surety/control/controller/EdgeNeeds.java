@@ -12,6 +12,7 @@ import io.surety.control.catalog.VertexStarts;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.Upstream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,9 +71,20 @@ final class EdgeNeeds {
                 .verticesOf(task).stream()
                         .flatMap(vertex -> vertex.vertex().inputs().stream())
                         .filter(edge -> edge.from().kind() == Source.Kind.TASK)
-                        .forEach(edge -> note(
-                                map.feedOf(edge.from()),
-                                decided > task.start() ? decided : decided - GlobalWindow.longestSeconds(task.plan())));
+                        .forEach(edge -> {
+                            note(
+                                    map.feedOf(edge.from()),
+                                    decided > task.start()
+                                            ? decided
+                                            : decided - GlobalWindow.longestSeconds(task.plan()));
+                            if (task.plan().calendar() != null
+                                    && Upstream.isInner(edge.from().name())) {
+                                // A revision that shares these parts can then take over in the middle of a month.
+                                note(
+                                        map.feedOf(edge.from()),
+                                        GlobalWindow.heldAfter(task.plan(), task.resultAfter(decided)));
+                            }
+                        });
     }
 
     private void note(FeedId family, long after) {

@@ -9,6 +9,7 @@ import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Schedule;
 import io.surety.query.plan.WindowAggregation;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -48,22 +49,44 @@ public final class StateEstimate {
     private final LongFunction<String> formatMs;
     private final List<String> lines = new ArrayList<>();
 
-    private StateEstimate(QueryPlan plan, StreamSchema schema, long maxRate, LongFunction<String> formatMs) {
+    private StateEstimate(QueryPlan plan, StreamSchema schema, double rate, LongFunction<String> formatMs) {
         this.formatMs = formatMs;
         this.plan = plan;
         this.schema = schema;
-        this.rate = rateOf(maxRate);
+        this.rate = rate;
     }
 
     /** The estimate as lines of text. {@code formatMs} writes a duration as a manifest does. */
     public static List<String> of(
             QueryPlan plan, StreamSchema schema, long maxRate, Redundancy copies, LongFunction<String> formatMs) {
-        StateEstimate estimate = new StateEstimate(plan, schema, maxRate, formatMs);
+        return of(plan, schema, rateOf(maxRate), atRate(maxRate), copies, formatMs);
+    }
+
+    /** The same for a plan that reads the rows of results, which are so far apart. */
+    public static List<String> overRows(
+            QueryPlan plan, StreamSchema schema, Schedule results, Redundancy copies, LongFunction<String> formatMs) {
+        return of(
+                plan,
+                schema,
+                (double) KEYS / results.longestStepSeconds(),
+                "at an assumed " + KEYS + " rows " + results + ":",
+                copies,
+                formatMs);
+    }
+
+    private static List<String> of(
+            QueryPlan plan,
+            StreamSchema schema,
+            double rate,
+            String atRate,
+            Redundancy copies,
+            LongFunction<String> formatMs) {
+        StateEstimate estimate = new StateEstimate(plan, schema, rate, formatMs);
         estimate.lines.add("for each of " + copies.voters() + " replicas"
                 + (copies.computing() < copies.voters()
                         ? " (only " + copies.computing() + " compute, and hold groups)"
                         : "")
-                + ", " + atRate(maxRate));
+                + ", " + atRate);
         estimate.addOpenReadings();
         plan.globals().stream().map(GlobalWindow::of).distinct().forEach(estimate::addCounts);
         if (plan.keyed() != null) {

@@ -27,7 +27,7 @@ final class LostTime {
     static List<PastLines.Doubt> doubts(Backups backups, StreamEntry stream, Wanted wanted) {
         return backups.doubts().stream()
                 .filter(doubt -> doubt.subject() == stream.id() && doubt.cause().isOfASource())
-                .filter(doubt -> doubt.from() < wanted.through() && wanted.after() < doubt.lastResult(1))
+                .filter(doubt -> doubt.from() < wanted.through() && wanted.after() < doubt.lastSlide())
                 .map(doubt -> new PastLines.Doubt(doubt.cause().wireName(), stream.name(), doubt.from(), doubt.to()))
                 .toList();
     }
@@ -45,6 +45,6 @@ final class LostTime {
         }
         return backups.doubts().stream()
                 .filter(doubt -> doubt.subject() == gap.streamId() && doubt.cause() == Doubt.Cause.RESTORED_TABLE)
-                .anyMatch(doubt -> doubt.from() <= gap.to() && wanted.after() < doubt.lastResult(1));
+                .anyMatch(doubt -> doubt.from() <= gap.to() && wanted.after() < doubt.lastSlide());
     }
 }

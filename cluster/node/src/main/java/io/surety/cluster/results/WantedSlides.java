@@ -4,6 +4,7 @@ import io.surety.api.ResultQuery;
 import io.surety.control.catalog.TaskEntry;
 import java.math.BigInteger;
 import java.util.Objects;
+import java.util.stream.LongStream;
 
 /** Counts through the results that a query asks for. */
 final class WantedSlides {
@@ -12,6 +13,9 @@ final class WantedSlides {
 
     /** Later than any clock can show, and small enough to add steps to. */
     private static final long FAR_FUTURE = 1L << 40;
+
+    /** Days and months have no cycle to search, so a step that meets none of these is taken to meet no more. */
+    private static final int MOST_PERIODS_TRIED = 4_000;
 
     private final TaskEntry task;
     private final ResultQuery query;
@@ -26,7 +30,8 @@ final class WantedSlides {
         this.task = task;
         this.query = query;
         this.step = Math.min(query.step(), 2 * FAR_FUTURE);
-        this.resultStep = task.schedule().evenSteps().stepSeconds();
+        this.resultStep =
+                task.plan().calendar() == null ? task.schedule().evenSteps().stepSeconds() : 1;
         this.origin = meetingSlides(Math.floorMod(from == Long.MIN_VALUE ? task.start() + 1 : from, step));
         skipTo(from);
     }
@@ -51,6 +56,14 @@ final class WantedSlides {
     void skipTo(long earliest) {
         long first = task.resultAfter(Math.max(Math.min(earliest, FAR_FUTURE), task.start() + 1) - 1);
         long last = Math.min(FAR_FUTURE, Objects.requireNonNullElse(query.until(), FAR_FUTURE));
+        if (task.plan().calendar() != null) {
+            next = LongStream.iterate(first, end -> sent < query.limit() && end <= last, task::resultAfter)
+                    .limit(MOST_PERIODS_TRIED)
+                    .filter(end -> Math.floorMod(end - origin, step) == 0)
+                    .findFirst()
+                    .orElse(NO_MORE);
+            return;
+        }
         long slide = first + Math.floorMod(origin - first, step);
         next = NO_MORE;
         for (long tries = 0; sent < query.limit() && tries < resultStep && slide <= last; tries++, slide += step) {

@@ -47,7 +47,7 @@ final class InputLabels {
 
     private final ControlReplica control;
     private final TaskEntry task;
-    private final long windowSeconds;
+
     private final Runnable callAgain;
     private final OwnDoubts own;
     private final List<Input> inputs = new ArrayList<>();
@@ -60,7 +60,7 @@ final class InputLabels {
         this.task = task;
         this.callAgain = callAgain;
         own = new OwnDoubts(control, task);
-        windowSeconds = GlobalWindow.longestSeconds(task.plan());
+
         Graph graph = new Graph(control.state().map());
         for (long id :
                 graph.tasksRead(task).stream().map(TaskEntry::taskId).distinct().toList()) {
@@ -77,7 +77,7 @@ final class InputLabels {
                     keepsKey,
                     Math.max(
                             Objects.requireNonNull(input.first()) - 1,
-                            decided > task.start() ? decided : decided + 1 - windowSeconds)));
+                            decided > task.start() ? decided : GlobalWindow.heldAfter(task.plan(), decided + 1))));
         }
         recalled = inputs.isEmpty() || decided == task.start();
     }
@@ -140,7 +140,7 @@ final class InputLabels {
             DecidedRun run = DecidedRun.from(control.machine(), maker, first);
             Backups backups = control.state().map().backups();
             long last = maker.resultThrough(Math.min(run.last(), backups.sameGapsThrough(maker, first)));
-            flawsOf(input, maker, run, backups.gapsIn(maker, first), last + windowSeconds - 1)
+            flawsOf(input, maker, run, backups.gapsIn(maker, first), GlobalWindow.lastHolding(task.plan(), last))
                     .forEach(flaw -> add(first - 1, flaw));
             if (Upstream.isInner(maker.name()) && run.globals().wholeFailure() == null) {
                 globalsOf(maker, run).forEach(global -> add(first - 1, new InputFlaw("", global, last)));

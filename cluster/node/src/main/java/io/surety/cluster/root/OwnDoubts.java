@@ -3,11 +3,11 @@ package io.surety.cluster.root;
 import io.surety.control.InputFlaw;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Doubt;
-import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.controller.ControlReplica;
+import io.surety.query.plan.QueryPlan;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 final class OwnDoubts {
     private final ControlReplica control;
     private final long taskId;
-    private final long windowSeconds;
+    private final QueryPlan plan;
     private final Set<Long> read;
     private long mapVersion = -1;
     private List<Doubt> listed = List.of();
@@ -26,7 +26,7 @@ final class OwnDoubts {
     OwnDoubts(ControlReplica control, TaskEntry task) {
         this.control = control;
         taskId = task.id();
-        windowSeconds = GlobalWindow.longestSeconds(task.plan());
+        plan = task.plan();
         Graph graph = new Graph(control.state().map());
         read = Stream.concat(
                         graph.streamsRead(task).stream().map(StreamEntry::id),
@@ -36,14 +36,14 @@ final class OwnDoubts {
 
     /** The slides after which a doubt begins or ends. */
     LongStream edges() {
-        return listed().stream().flatMapToLong(doubt -> LongStream.of(doubt.from(), doubt.lastResult(windowSeconds)));
+        return listed().stream().flatMapToLong(doubt -> LongStream.of(doubt.from(), doubt.lastResult(plan)));
     }
 
     /** Each holds only for this slide, so that the next root asks the list again. */
     Stream<InputFlaw> at(long slide) {
         ClusterMap map = control.state().map();
         return listed().stream()
-                .filter(doubt -> doubt.from() < slide && slide <= doubt.lastResult(windowSeconds))
+                .filter(doubt -> doubt.from() < slide && slide <= doubt.lastResult(plan))
                 .filter(doubt -> !doubt.isAwaitedAt(map, control.bestTimeMs(), control.held()::lastUnfilled))
                 .map(doubt -> new InputFlaw(
                         "",

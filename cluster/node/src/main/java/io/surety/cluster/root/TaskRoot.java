@@ -226,8 +226,11 @@ final class TaskRoot {
         return inputs.alikeThrough(resultsThrough(), oldestResult) == oldestResult;
     }
 
-    /** Whether a result's globals were estimated, as only those of the oldest undecided one can be. */
+    /** Whether a result's window is a calendar's, or its globals were estimated, as only those of the oldest undecided one can be. */
     private boolean isUncounted(TaskEntry task, long windowEnd) {
+        if (task.plan().calendar() != null) {
+            return true;
+        }
         if (!ContractKeeper.mayEstimate(task, task.contractAt(windowEnd).contract())) {
             return false;
         }

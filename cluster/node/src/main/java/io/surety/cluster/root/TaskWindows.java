@@ -41,6 +41,7 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
 
     boolean emptyAt(long slide) {
         return plan.fault() == null
+                && plan.calendar() == null
                 && series.values().stream().allMatch(window -> window.at(slide).isEmpty());
     }
 
@@ -55,6 +56,9 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
     Globals exactAt(long slide) {
         if (plan.fault() != null) {
             return new Globals(Globals.ofEmptyWindows(plan).values(), 0, 0, plan.fault());
+        }
+        if (plan.calendar() != null) {
+            return new GlobalsBuilder().build(Globals.UNCOUNTED, 0);
         }
         return WindowSummary.globalsOf(plan, window -> of(window).at(slide));
     }

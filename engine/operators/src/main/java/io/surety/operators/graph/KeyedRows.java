@@ -65,6 +65,9 @@ public final class KeyedRows implements Operator {
 
     /** That of its local edge. */
     public static History historyOf(QueryPlan plan) {
+        if (plan.calendar() != null) {
+            return new History(1, 0, Objects.requireNonNull(plan.keyed()).longestWindowSeconds(), plan.calendar());
+        }
         Schedule.EvenSteps steps = plan.schedule().evenSteps();
         return new History(
                 steps.stepSeconds(),

@@ -41,6 +41,14 @@ public record KeyedPlan(
                 .orElseThrow();
     }
 
+    /** How many slides before a window its aggregates read. */
+    public long lookBackSeconds() {
+        return windows.stream()
+                .mapToLong(WindowAggregation::lookBackSeconds)
+                .max()
+                .orElseThrow();
+    }
+
     /** With the slides before it that its aggregates read: no result depends on anything older. */
     public long longestWindowSeconds() {
         return windows.stream()

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param restatedAfter a slide up to which an earlier release may have published wrong rows. The next result is published
  *     whole, and not as changes to those.
  * @param fault why all its further results fail, if an earlier release planned it wrongly
+ * @param calendar if its windows are local days or months. The slide, and each window's length, are then only bounds.
  */
 public record QueryPlan(
         @JsonSetter(nulls = Nulls.AS_EMPTY) int version,
@@ -38,7 +39,8 @@ public record QueryPlan(
         List<Column> columns,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long failsAtOnceThrough,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long restatedAfter,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fault) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fault,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LocalCalendar calendar) {
     public static final int VERSION = 3;
 
     public QueryPlan(
@@ -49,7 +51,7 @@ public record QueryPlan(
             @Nullable KeyedPlan keyed,
             Gather gather,
             List<Column> columns) {
-        this(version, slideSeconds, offsetSeconds, globals, keyed, gather, columns, null, null, null);
+        this(version, slideSeconds, offsetSeconds, globals, keyed, gather, columns, null, null, null, null);
     }
 
     /** A plan whose windows end at multiples of the slide. */
@@ -82,7 +84,8 @@ public record QueryPlan(
                 columns,
                 failsAtOnceThrough,
                 restatedAfter,
-                fault);
+                fault,
+                calendar);
     }
 
     /** For a stream whose columns, and positions in the key, have other numbers. */
@@ -109,7 +112,17 @@ public record QueryPlan(
 
     public QueryPlan failingAtOnceThrough(@Nullable Long slide) {
         return new QueryPlan(
-                version, slideSeconds, offsetSeconds, globals, keyed, gather, columns, slide, restatedAfter, fault);
+                version,
+                slideSeconds,
+                offsetSeconds,
+                globals,
+                keyed,
+                gather,
+                columns,
+                slide,
+                restatedAfter,
+                fault,
+                calendar);
     }
 
     public QueryPlan restatingAfter(@Nullable Long slide) {
@@ -123,7 +136,8 @@ public record QueryPlan(
                 columns,
                 failsAtOnceThrough,
                 slide,
-                fault);
+                fault,
+                calendar);
     }
 
     public QueryPlan withFault(@Nullable String cause) {
@@ -137,7 +151,23 @@ public record QueryPlan(
                 columns,
                 failsAtOnceThrough,
                 restatedAfter,
-                cause);
+                cause,
+                calendar);
+    }
+
+    public QueryPlan withCalendar(@Nullable LocalCalendar other) {
+        return new QueryPlan(
+                version,
+                slideSeconds,
+                offsetSeconds,
+                globals,
+                keyed,
+                gather,
+                columns,
+                failsAtOnceThrough,
+                restatedAfter,
+                fault,
+                other);
     }
 
     public boolean failsAtOnceAt(long slide) {
@@ -159,7 +189,7 @@ public record QueryPlan(
     }
 
     public Schedule schedule() {
-        return Schedule.every(slideSeconds, offsetSeconds);
+        return calendar == null ? Schedule.every(slideSeconds, offsetSeconds) : Schedule.of(calendar);
     }
 
     /** The last window_end at or before a slide. */

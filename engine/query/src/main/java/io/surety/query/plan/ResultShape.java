@@ -13,7 +13,11 @@ public final class ResultShape {
     /** What a subscriber would find changed, or null. */
     public static @Nullable String difference(QueryPlan old, QueryPlan revised) {
         if (!old.schedule().equals(revised.schedule())) {
-            return "its slide, from " + old.schedule() + " to " + revised.schedule();
+            boolean namesakes =
+                    old.schedule().toString().equals(revised.schedule().toString());
+            return namesakes
+                    ? "its time zone's rules, which this node knows otherwise"
+                    : "its slide, from " + old.schedule() + " to " + revised.schedule();
         }
         if (!old.gather().keys().equals(revised.gather().keys())) {
             return "its key, from " + listed(old.gather().keys()) + " to "

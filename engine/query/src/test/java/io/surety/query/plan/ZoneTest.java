@@ -3,6 +3,7 @@ package io.surety.query.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.query.Json;
+import io.surety.query.graph.History;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -56,6 +57,30 @@ class ZoneTest {
                         check(months, change, LongStream.range(-1, 3).mapToObj(date.withDayOfMonth(1)::plusMonths), id);
                     });
         }
+    }
+
+    @Test
+    void aScheduleAndItsHistoryFollowAShortDay() {
+        LocalCalendar days = new LocalCalendar(stored("Europe/Berlin"), LocalCalendar.Unit.DAY);
+        Schedule ends = Schedule.of(days);
+        long start = Instant.parse("2024-03-30T23:00:00Z").getEpochSecond();
+        long end = start + 23 * 3_600;
+        assertThat(List.of(
+                        ends.endAfter(start),
+                        ends.endFrom(start + 1),
+                        ends.endFrom(end),
+                        ends.endThrough(end + 86_399)))
+                .containsOnly(end);
+        assertThat(List.of(ends.endBefore(end), ends.endThrough(end - 1), ends.startOf(end, days.longestSeconds())))
+                .containsOnly(start);
+        assertThat(ends.countEnds(start - 1, end)).isEqualTo(2);
+        assertThat(ends.endAfter(Long.MIN_VALUE)).isLessThan(start);
+        assertThat(ends.endThrough(Long.MAX_VALUE)).isGreaterThan(end);
+
+        History history = new History(1, 0, days.longestSeconds() + 60, days);
+        assertThat(history.readsAfter(end + 5)).isEqualTo(start - 60);
+        assertThat(history.firstPosition(start - 60)).isEqualTo(end);
+        assertThat(history.firstPosition(start - 59)).isEqualTo(end + 86_400);
     }
 
     private static void check(LocalCalendar calendar, long change, Stream<LocalDate> dates, ZoneId id) {

@@ -14,6 +14,7 @@ public record GlobalValue(Source.Groups groups, @Nullable Expression guard, int 
     /** Whether value-range counts answer it. Otherwise it summarises rows, and only their reader knows it. */
     public boolean fromCounts() {
         return groups.input() instanceof Source.Readings
+                && groups.frame().calendar() == null
                 && canBeCounted(groups.aggregates().get(aggregate));
     }
 

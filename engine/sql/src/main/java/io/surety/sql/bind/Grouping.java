@@ -118,10 +118,13 @@ final class Grouping {
     }
 
     /** Ends the grouping. With no keys, its aggregates are added to the query's globals. */
-    Result finish(List<GlobalValue> globals) {
+    Result finish(Relations relations, SqlNode place) {
         if (!keys.isEmpty()) {
-            Source groups = new Source.Groups(input.source(), input.filter(), keys, aggregates);
-            return new Result(new Relation(groups, null, input.guard(), keyFields, List.of()), same -> same);
+            Panes.Folded folded = folded(relations, place);
+            return new Result(
+                    new Relation(
+                            folded.groups(), null, input.guard(), Field.mapped(keyFields, folded::adapt), List.of()),
+                    folded::adapt);
         }
         Expression present = presence();
         for (WindowAggregate aggregate : aggregates) {
@@ -129,15 +132,27 @@ final class Grouping {
                 present = Terms.logic(Operator.OR, present, Terms.not(Terms.isNull(register(aggregate))));
             }
         }
-        Source.Groups groups = new Source.Groups(input.source(), input.filter(), keys, aggregates);
-        int first = globals.size();
-        for (int index = 0; index < aggregates.size(); index++) {
-            globals.add(new GlobalValue(groups, input.guard(), index));
+        Panes.Folded folded = folded(relations, place);
+        Source.Groups groups = folded.groups();
+        int first = relations.globals.size();
+        for (int index = 0; index < groups.aggregates().size(); index++) {
+            relations.globals.add(new GlobalValue(groups, input.guard(), index));
         }
-        UnaryOperator<Expression> adapt = expression -> expression.rewrite(part ->
-                part instanceof Input column ? new Expression.Global(first + column.index(), part.type()) : part);
-        Relation row = new Relation(new Source.OneRow(input.frame()), null, input.guard(), List.of(), List.of());
+        UnaryOperator<Expression> adapt = expression -> folded.adapt(expression)
+                .rewrite(part -> part instanceof Input column
+                        ? new Expression.Global(first + column.index(), part.type())
+                        : part);
+        Relation row = new Relation(new Source.OneRow(groups.frame()), null, input.guard(), List.of(), List.of());
         return new Result(row.where(adapt.apply(present)), adapt);
+    }
+
+    private Panes.Folded folded(Relations relations, SqlNode place) {
+        Source.Groups groups = new Source.Groups(input.source(), input.filter(), keys, aggregates);
+        // Globals belong to the plan over these very readings.
+        boolean stays = input.guard() != null && input.guard().contains(Expression.Global.class::isInstance);
+        Panes.Folded folded = stays ? Panes.Folded.same(groups) : Panes.fold(groups, relations);
+        Panes.requireFewReadings(folded.groups(), place);
+        return folded;
     }
 
     /** Whether the one group has rows. Told from a quantile if possible, since only those can be answered early. */

@@ -52,13 +52,16 @@ final class Joins {
                 && !frame.over(other.origin()).equals(other)) {
             throw new Refusal(
                     join,
-                    "a join's sides share one "
-                            + (frame.slideSeconds() == other.slideSeconds()
-                                    ? "offset, but these have " + frame.offsetSeconds() + " s and "
-                                            + other.offsetSeconds()
-                                    : "slide, but these have " + frame.slideSeconds() + " s and "
-                                            + other.slideSeconds())
-                            + " s");
+                    frame.calendar() != null || other.calendar() != null
+                            ? "a join's sides share their ends and their zone's rules, but these end "
+                                    + frame.schedule() + " and " + other.schedule()
+                            : "a join's sides share one "
+                                    + (frame.slideSeconds() == other.slideSeconds()
+                                            ? "offset, but these have " + frame.offsetSeconds() + " s and "
+                                                    + other.offsetSeconds()
+                                            : "slide, but these have " + frame.slideSeconds() + " s and "
+                                                    + other.slideSeconds())
+                                    + " s");
         }
         boolean swapped = !outer
                 && left.relation().keys().isEmpty()

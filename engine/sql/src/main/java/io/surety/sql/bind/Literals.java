@@ -63,7 +63,9 @@ final class Literals {
             throw new Refusal(node, "a constant such as INTERVAL '5' MINUTE is needed here");
         }
         if (interval.getTypeName().getFamily() != SqlTypeFamily.INTERVAL_DAY_TIME) {
-            throw new Refusal(node, "months and years have no fixed length; use days");
+            throw new Refusal(
+                    node,
+                    "months and years have no fixed length; use days, or TUMBLE(..., INTERVAL '1' MONTH, 'Europe/Berlin')");
         }
         SqlIntervalLiteral.IntervalValue value = interval.getValueAs(SqlIntervalLiteral.IntervalValue.class);
         checkWholeMs(node, value.getIntervalLiteral());

@@ -185,10 +185,11 @@ final class QueryBinder {
         Expression having = condition(binder, select.getHaving());
         List<Source.SortKey> order = order(select, scope, binder);
         if (grouping != null) {
-            Grouping.Result grouped = grouping.finish(relations.globals);
+            Grouping.Result grouped = grouping.finish(relations, select);
             UnaryOperator<Expression> adapt = grouped.adapt();
             relation = grouped.relation().where(having == null ? null : adapt.apply(having));
             fields.replaceAll(field -> new Field(field.name(), adapt.apply(field.value())));
+            order.replaceAll(key -> new Source.SortKey(adapt.apply(key.value()), key.descending(), key.nullsFirst()));
         }
         Relation result = limited(select, relation.withFields(fields), order);
         if (select.hasOrderBy()) {

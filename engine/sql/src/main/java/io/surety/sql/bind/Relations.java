@@ -51,6 +51,10 @@ final class Relations {
                 Expression.Literal.of(Math.abs(millis), ColumnType.BIGINT));
     }
 
+    TaskDefinition innerTask(Relation rows) {
+        return catalog.innerTask(new BoundQuery(rows, List.of(), List.of()));
+    }
+
     /** A stream comes before a task of its name. */
     Relation named(String name) {
         for (StreamDefinition stream : catalog.streams()) {

@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.sql.SqlBasicFunction;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlIntervalLiteral;
 import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
@@ -29,6 +31,7 @@ import org.apache.calcite.sql.parser.babel.Token;
 import org.apache.calcite.sql.parser.babel.TokenMgrError;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlTypeName;
 
 /** SQL's time zones. Calcite has no AT TIME ZONE, and no zone for a window, so they are respelled as forms that it takes. */
 final class TimeZones {
@@ -93,7 +96,28 @@ final class TimeZones {
                     ? EXTRACT.createCall(place, zoned.operand(0), part, zoned.operand(1))
                     : EXTRACT.createCall(place, call.operand(1), part, SqlLiteral.createCharString("UTC", place));
         }
+        String function = call.getOperator().getName();
+        if ((function.equalsIgnoreCase("TUMBLE") || function.equalsIgnoreCase("HOP"))
+                && call.operandCount() > 0
+                && call.getOperandList().getLast() instanceof SqlCharStringLiteral zone) {
+            call.setOperand(call.operandCount() - 1, new WindowZone(named(zone), zone.getParserPosition()));
+        }
         return call;
+    }
+
+    /** A window's zone, as an interval in the place of its offset. */
+    static final class WindowZone extends SqlIntervalLiteral {
+        final Zone zone;
+
+        private WindowZone(Zone zone, SqlParserPos place) {
+            super(1, "0", new SqlIntervalQualifier(TimeUnit.SECOND, null, place), SqlTypeName.INTERVAL_SECOND, place);
+            this.zone = zone;
+        }
+
+        @Override
+        public SqlIntervalLiteral clone(SqlParserPos place) {
+            return new WindowZone(zone, place);
+        }
     }
 
     /** What a respelled EXTRACT asks for. */

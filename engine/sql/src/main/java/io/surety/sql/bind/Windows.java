@@ -2,19 +2,29 @@ package io.surety.sql.bind;
 
 import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Expression;
+import io.surety.query.plan.Expression.LocalPart.Part;
+import io.surety.query.plan.LocalCalendar;
+import io.surety.query.plan.Schedule;
 import io.surety.sql.bind.Relation.Field;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlIntervalLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 
 /** A query's HOP and TUMBLE windows. */
 final class Windows {
     static final Duration LONGEST = Duration.ofDays(366);
+
+    private static final long CHECKED_FROM =
+            Instant.parse("1990-01-01T00:00:00Z").getEpochSecond();
+    private static final long CHECKED_UNTIL =
+            Instant.parse("2060-01-01T00:00:00Z").getEpochSecond();
 
     private final Relations relations;
     private final Consumed consumed;
@@ -39,7 +49,7 @@ final class Windows {
             throw new Refusal(
                     call,
                     "write HOP(TABLE stream, DESCRIPTOR(time), slide, size [, offset]) or TUMBLE(TABLE stream,"
-                            + " DESCRIPTOR(time), size [, offset]); named arguments are not supported");
+                            + " DESCRIPTOR(time), size [, offset or zone]); named arguments are not supported");
         }
     }
 
@@ -59,19 +69,72 @@ final class Windows {
         if (timeName == null || !timeOf(frame).equals(Scope.of("", readings).find(timeName))) {
             throw new Refusal(descriptor, "the descriptor must name the stream's time column");
         }
+        SqlNode last = call.getOperandList().getLast();
+        if (last instanceof TimeZones.WindowZone zone) {
+            return local(readings, calendarOf(call, zone), call);
+        }
         long slide = seconds(call.operand(2));
         long size = seconds(call.operand(sizeOperand(call)));
         if (slide > size) {
             throw new Refusal(call.operand(2), "the slide is longer than the window; HOP takes the slide first");
         }
-        SqlNode last = call.getOperandList().getLast();
         long offset = call.operandCount() > sizeOperand(call) + 1 ? Math.floorMod(offset(last), slide) : 0;
+        return windowed(
+                readings,
+                new Frame(frame.origin(), slide, offset),
+                size,
+                Relations.plusMs(Relations.WINDOW_END, -size * 1000));
+    }
+
+    private static Relation windowed(Relation readings, Frame frame, long size, Expression start) {
         List<Field> fields = new ArrayList<>(readings.fields());
         fields.removeIf(field -> replaces(field.name()));
-        fields.add(new Field("window_start", Relations.plusMs(Relations.WINDOW_END, -size * 1000)));
+        fields.add(new Field("window_start", start));
         fields.add(new Field("window_end", Relations.WINDOW_END));
-        Source windowed = new Source.Readings(new Frame(frame.origin(), slide, offset), size);
-        return new Relation(windowed, readings.filter(), readings.guard(), List.of(), fields);
+        return new Relation(new Source.Readings(frame, size), readings.filter(), readings.guard(), List.of(), fields);
+    }
+
+    private static Relation local(Relation readings, LocalCalendar calendar, SqlCall call) {
+        Origin origin = readings.frame().origin();
+        Schedule given = Panes.scheduleOf(origin);
+        // A row stands for its whole window, so none may straddle two periods.
+        for (long start = calendar.startAfter(CHECKED_FROM);
+                start < CHECKED_UNTIL;
+                start = calendar.startAfter(start)) {
+            if (!given.isEnd(start)) {
+                throw new Refusal(
+                        call,
+                        "a " + calendar + " begins at " + Instant.ofEpochSecond(start)
+                                + ", which is no window_end of rows that come " + given
+                                + "; read the stream, or rows that come every 15 minutes");
+            }
+        }
+        Part part = calendar.unit() == LocalCalendar.Unit.DAY ? Part.START_OF_DAY : Part.START_OF_MONTH;
+        return windowed(
+                readings,
+                Frame.of(origin, Schedule.of(calendar)),
+                calendar.longestSeconds(),
+                new Expression.LocalPart(part, calendar.zone()).of(Relations.WINDOW_TIME));
+    }
+
+    private LocalCalendar calendarOf(SqlCall call, TimeZones.WindowZone zone) {
+        consumed.node(zone);
+        if (!isHop(call)
+                && call.operandCount() == 4
+                && consumed.node(call.operand(2)) instanceof SqlIntervalLiteral size) {
+            SqlIntervalLiteral.IntervalValue value = size.getValueAs(SqlIntervalLiteral.IntervalValue.class);
+            for (LocalCalendar.Unit unit : LocalCalendar.Unit.values()) {
+                if (value.getSign() > 0
+                        && value.getIntervalLiteral().equals("1")
+                        && value.getIntervalQualifier().timeFrameName == null
+                        && value.getIntervalQualifier().timeUnitRange.name().equals(unit.name())) {
+                    return new LocalCalendar(zone.zone, unit);
+                }
+            }
+        }
+        throw new Refusal(
+                call,
+                "a window in a time zone is TUMBLE(TABLE stream, DESCRIPTOR(time), INTERVAL '1' DAY, 'Europe/Berlin'), or the same with MONTH");
     }
 
     static Expression timeOf(Frame frame) {

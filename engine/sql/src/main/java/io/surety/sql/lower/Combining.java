@@ -44,13 +44,14 @@ final class Combining {
     private Combining(QueryPlan whole, KeyedPlan keyed) {
         window = keyed.windows().getFirst();
         plan = new QueryPlan(
-                whole.version(),
-                whole.slideSeconds(),
-                whole.offsetSeconds(),
-                whole.globals(),
-                overPartials(keyed),
-                whole.gather(),
-                whole.columns());
+                        whole.version(),
+                        whole.slideSeconds(),
+                        whole.offsetSeconds(),
+                        whole.globals(),
+                        overPartials(keyed),
+                        whole.gather(),
+                        whole.columns())
+                .withCalendar(whole.calendar());
     }
 
     /** Null unless all that the plan reads is one window's sums, counts, means and extremes, within its partitions. */

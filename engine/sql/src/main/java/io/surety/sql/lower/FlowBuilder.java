@@ -74,7 +74,10 @@ final class FlowBuilder {
         boolean local = groups.followsOrder()
                 || (keyCount == keys.size() && keys.stream().anyMatch(this::isPartitionKey));
         List<WindowAggregate> all = new ArrayList<>(groups.aggregates());
-        Wanted wanted = local ? new QuantileComparisons(keys.size(), all, onlyAtReader).rewrite(asked) : asked;
+        // A value index is shared by the length of its window.
+        Wanted wanted = local && readings.frame().calendar() == null
+                ? new QuantileComparisons(keys.size(), all, onlyAtReader).rewrite(asked)
+                : asked;
         List<Expression> columns = new ArrayList<>();
         keys.forEach(key -> columns.add(new Input(groups.keys().indexOf(key), key.type())));
         List<WindowAggregate> used = used(all, wanted, columns);

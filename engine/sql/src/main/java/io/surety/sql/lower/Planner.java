@@ -62,15 +62,16 @@ public final class Planner {
                 .toList();
         Gather.Branch rows = branch(result.source(), new Wanted(result.filter(), values), result.guard());
         return new QueryPlan(
-                QueryPlan.VERSION,
-                result.frame().slideSeconds(),
-                result.frame().offsetSeconds(),
-                IntStream.range(0, globals.size())
-                        .mapToObj(index -> finish(index, shown))
-                        .toList(),
-                feeds.isEmpty() ? null : new KeyedPlan(flows.windows(), List.copyOf(feeds)),
-                new Gather(List.copyOf(summaries), rows, columns(result.keys()), shown),
-                columns(result.fields()));
+                        QueryPlan.VERSION,
+                        result.frame().slideSeconds(),
+                        result.frame().offsetSeconds(),
+                        IntStream.range(0, globals.size())
+                                .mapToObj(index -> finish(index, shown))
+                                .toList(),
+                        feeds.isEmpty() ? null : new KeyedPlan(flows.windows(), List.copyOf(feeds)),
+                        new Gather(List.copyOf(summaries), rows, columns(result.keys()), shown),
+                        columns(result.fields()))
+                .withCalendar(result.frame().calendar());
     }
 
     private Gather.Branch branch(Source source, Wanted wanted, @Nullable Expression guard) {

@@ -2,7 +2,6 @@ package io.surety.server.explain;
 
 import io.surety.api.Redundancy;
 import io.surety.control.catalog.GlobalWindow;
-import io.surety.control.planning.StateEstimate;
 import io.surety.query.manifest.Durations;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
@@ -30,7 +29,7 @@ public record Explanation(
                 GraphLines.of(task, all, copies),
                 ManifestCompiler.explain(task, stream.schema()),
                 shares(task, declared, current),
-                StateEstimate.of(task.plan(), stream.schema(), RowRates.of(stream, all), copies, Durations::format),
+                RowRates.stateOf(task, stream, all, copies),
                 Fallbacks.of(task, stream));
     }
 

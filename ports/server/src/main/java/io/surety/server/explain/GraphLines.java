@@ -1,7 +1,6 @@
 package io.surety.server.explain;
 
 import io.surety.api.Redundancy;
-import io.surety.control.planning.StateEstimate;
 import io.surety.protocol.Column;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.graph.Edge;
@@ -9,7 +8,6 @@ import io.surety.query.graph.OperatorSpec;
 import io.surety.query.graph.Routing;
 import io.surety.query.graph.Source;
 import io.surety.query.graph.Vertex;
-import io.surety.query.manifest.Durations;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
@@ -71,10 +69,7 @@ final class GraphLines {
 
     private void draw(TaskDefinition part, String indent) {
         StreamDefinition stream = named(all.streams(), StreamDefinition::name, part.stream());
-        Stream.of(
-                        ManifestCompiler.explain(part, stream.schema()),
-                        StateEstimate.of(
-                                part.plan(), stream.schema(), RowRates.of(stream, all), copies, Durations::format))
+        Stream.of(ManifestCompiler.explain(part, stream.schema()), RowRates.stateOf(part, stream, all, copies))
                 .flatMap(List::stream)
                 .forEach(line -> lines.add(indent + line));
         draw(Source.stream(part.stream()), "", indent);

@@ -3,6 +3,7 @@ package io.surety.operators.keyed.aggregate;
 import io.surety.operators.Slice;
 import io.surety.query.plan.Schedule;
 import io.surety.query.plan.WindowAggregate.Kind;
+import java.util.function.LongUnaryOperator;
 
 /**
  * MIN, MAX or ARG_MIN. One queue of candidates would hold every reading of a rising column, such as the time. So the window keeps
@@ -16,10 +17,14 @@ public final class Extremes implements Copyable {
     private final CandidateQueues oldest = new CandidateQueues();
     private final WindowReadings window;
     // The first slide of each window, and of each period. Periods start where windows do.
-    private final Schedule windowStarts;
-    private final Schedule periodStarts;
-    private final long slideSeconds;
-    private final long periodSeconds;
+    private final LongUnaryOperator windowStarts;
+    private final LongUnaryOperator periodStarts;
+
+    /** By a slide, the last of the period that would start with its window. */
+    private final LongUnaryOperator periodEnds;
+
+    private final boolean hasLongPeriods;
+
     // Inverting every bit reverses the order of values.
     private final long flip;
     private final boolean byTime;
@@ -29,12 +34,22 @@ public final class Extremes implements Copyable {
 
     public Extremes(Kind kind, WindowReadings window, long windowSeconds, Schedule schedule) {
         this.window = window;
-        Schedule.EvenSteps steps = schedule.evenSteps();
-        this.slideSeconds = steps.stepSeconds();
-        this.periodSeconds = slideSeconds * (long) Math.sqrt((double) Math.ceilDiv(windowSeconds, slideSeconds));
-        long firstSlide = schedule.startOf(steps.offsetSeconds(), windowSeconds) + 1;
-        this.windowStarts = Schedule.every(slideSeconds, firstSlide);
-        this.periodStarts = Schedule.every(periodSeconds, firstSlide);
+        if (schedule.calendar() != null) {
+            windowStarts = slide -> schedule.endBefore(slide) + 1;
+            periodStarts = windowStarts;
+            periodEnds = schedule::endFrom;
+            hasLongPeriods = false;
+        } else {
+            Schedule.EvenSteps steps = schedule.evenSteps();
+            long periodSeconds =
+                    steps.stepSeconds() * (long) Math.sqrt((double) Math.ceilDiv(windowSeconds, steps.stepSeconds()));
+            long firstSlide = schedule.startOf(steps.offsetSeconds(), windowSeconds) + 1;
+            Schedule starts = Schedule.every(steps.stepSeconds(), firstSlide);
+            windowStarts = starts::endThrough;
+            periodStarts = Schedule.every(periodSeconds, firstSlide)::endThrough;
+            periodEnds = slide -> starts.endThrough(slide) + periodSeconds - 1;
+            hasLongPeriods = periodSeconds > steps.stepSeconds();
+        }
         this.flip = kind == Kind.MAX ? -1 : 0;
         this.byTime = kind == Kind.ARG_MIN;
     }
@@ -57,8 +72,8 @@ public final class Extremes implements Copyable {
 
     @Override
     public void add(long slide, GroupedValues readings) {
-        offer(whole, slide, periodStarts.endThrough(slide), readings);
-        if (heldPieces++ == 0 && periodSeconds > slideSeconds) {
+        offer(whole, slide, periodStarts.applyAsLong(slide), readings);
+        if (heldPieces++ == 0 && hasLongPeriods) {
             // Otherwise the first expiry would have a whole period to read at once.
             wantPeriodFrom(slide);
         }
@@ -86,7 +101,7 @@ public final class Extremes implements Copyable {
                 return false;
             }
             reread = window.read(slide, reread, slice, readings -> {
-                offer(oldest, slide, windowStarts.endThrough(slide), readings);
+                offer(oldest, slide, windowStarts.applyAsLong(slide), readings);
                 slice.spend((long) WORK_PER_READING * readings.size());
             });
         }
@@ -116,7 +131,7 @@ public final class Extremes implements Copyable {
     }
 
     private void wantPeriodFrom(long slide) {
-        wantedThrough = windowStarts.endThrough(slide) + periodSeconds - 1;
+        wantedThrough = periodEnds.applyAsLong(slide);
     }
 
     private void offer(CandidateQueues queues, long slide, long periodStart, GroupedValues readings) {

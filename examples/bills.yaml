@@ -1,0 +1,21 @@
+# Monthly bills over the stream of voltline.yaml, whose loads are in watts. Apply that manifest first.
+tasks:
+  # A kWh costs 20 cents from 22:00 to 06:00 in Berlin, and 32 otherwise. To change a price, raise `revision`.
+  monthly_bills:
+    sql: |
+      WITH plugs AS (
+        SELECT window_end, home, plug,
+               INTEGRAL(load, INTERVAL '5' MINUTE) AS joules,
+               INTEGRAL(CASE WHEN EXTRACT(HOUR FROM ts AT TIME ZONE 'Europe/Berlin') BETWEEN 6 AND 21 THEN 0 ELSE load END,
+                        INTERVAL '5' MINUTE) AS night_joules
+        FROM TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' MONTH, 'Europe/Berlin')
+        GROUP BY window_end, home, plug)
+      SELECT home, SUM(joules) / 3600000 AS kwh,
+             ROUND((32 * SUM(joules) - 12 * SUM(night_joules)) / 360000000, 2) AS euros
+      FROM plugs
+      GROUP BY window_end, home
+    contract:
+      quality: exact
+      ceiling: 1m
+    retain: 366d
+    revision: 1
