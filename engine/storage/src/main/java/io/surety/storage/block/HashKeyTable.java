@@ -10,6 +10,7 @@ import io.surety.protocol.bytes.PackedLongs;
 import io.surety.protocol.numbered.Proof;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -247,16 +248,13 @@ public final class HashKeyTable implements KeyTable {
         if (floor < oldestNewest) {
             return;
         }
-        long firstMs = BlockColumns.startMs(floor + 1);
-        long oldestMs = Long.MAX_VALUE;
-        for (int id = 0; id < idLimit; id++) {
-            if (hasReadingPast(id, floor)) {
-                oldestMs = Math.min(oldestMs, Math.max(firstMs, newest.atLeastMs(id)));
-            } else if (!newest.isFree(id)) {
+        BitSet active = BitSet.valueOf(newest.keysPast(floor, idLimit));
+        for (int id = active.nextClearBit(0); id < idLimit; id = active.nextClearBit(id + 1)) {
+            if (!newest.isFree(id)) {
                 free(id);
             }
         }
-        oldestNewest = StreamSchema.slideOf(oldestMs);
+        oldestNewest = floor + 1;
         if (idLimit > 0 && newest.isFree(idLimit - 1)) {
             dropFreeTail();
         }
@@ -279,22 +277,29 @@ public final class HashKeyTable implements KeyTable {
         sweepHand = 0;
         if (idLimit < newest.capacity() / 2) {
             resize(idLimit);
+            reindex();
+        } else {
+            listFreeIds();
         }
-        reindex();
     }
 
     private void reindex() {
-        index.clear((int)
-                IntStream.range(0, idLimit).filter(id -> !newest.isFree(id)).count());
-        freeIds.clear();
+        listFreeIds();
+        int[] used =
+                IntStream.range(0, idLimit).filter(id -> !newest.isFree(id)).toArray();
+        index.replaceAll(used);
         digest = 0;
+        for (int id : used) {
+            digest += digestOf(id);
+        }
+    }
+
+    private void listFreeIds() {
+        freeIds.clear();
         for (int id = 0; id < idLimit; id++) {
             if (newest.isFree(id)) {
                 index.dropTexts(id);
                 freeIds.enqueue(id);
-            } else {
-                index.add(id);
-                digest += digestOf(id);
             }
         }
         freeIds.trim();

@@ -253,11 +253,6 @@ final class KeyIndex {
                 setText(part, id, batch.strings(keyColumns[part])[row]);
             }
         }
-        add(id);
-    }
-
-    /** Lets an id be found by the key that it has. */
-    void add(int id) {
         if (anyText) {
             noteDigest(id);
         }
@@ -269,9 +264,12 @@ final class KeyIndex {
         slots.remove(id);
     }
 
-    /** Removes every id, before so many are added. */
-    void clear(int expectedIds) {
-        slots.clear(expectedIds);
+    /** Lets just these ids be found, by the keys that they have. */
+    void replaceAll(int[] ids) {
+        for (int at = 0; anyText && at < ids.length; at++) {
+            noteDigest(ids[at]);
+        }
+        slots.replaceAll(ids);
     }
 
     void dropTexts(int id) {
@@ -305,7 +303,7 @@ final class KeyIndex {
         }
     }
 
-    /** None of the ids is found until it is added. */
+    /** None of the ids is found until {@link #replaceAll}. */
     void read(ByteReader in, int idLimit) {
         for (int part = 0; part < parts; part++) {
             readPart(in, part, idLimit);

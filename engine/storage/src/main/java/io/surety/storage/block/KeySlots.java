@@ -2,6 +2,7 @@ package io.surety.storage.block;
 
 import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -17,6 +18,10 @@ final class KeySlots {
     private final IntToLongFunction hashOfId;
     private int[] slots = new int[FEWEST_SLOTS];
     private int size;
+
+    /** Only stops the compiler from dropping a fetch. */
+    @SuppressWarnings({"unused", "UnusedVariable"})
+    private int fetched;
 
     KeySlots(IntToLongFunction hashOfId) {
         this.hashOfId = hashOfId;
@@ -53,21 +58,42 @@ final class KeySlots {
 
     void add(int id) {
         if (++size > slots.length / 2) {
-            int[] old = slots;
-            slots = new int[old.length * 2];
-            for (int entry : old) {
-                if (entry != 0) {
-                    place((entry & ID_MASK) - 1);
-                }
+            // In the order of their ids, the keys are read without a miss each.
+            BitSet ids = new BitSet();
+            for (int entry : slots) {
+                ids.set(entry & ID_MASK);
             }
+            ids.clear(0);
+            slots = new int[slots.length * 2];
+            placeAll(ids.stream().map(idPlusOne -> idPlusOne - 1).toArray());
         }
-        place(id);
+        place(id, hashOfId.applyAsLong(id));
     }
 
-    /** Leaves room for so many ids, since each doubling loads every key again, in no order. */
-    void clear(int expectedIds) {
-        slots = new int[Math.max(FEWEST_SLOTS, HashCommon.nextPowerOfTwo(2 * expectedIds))];
-        size = 0;
+    void replaceAll(int[] ids) {
+        slots = new int[Math.max(FEWEST_SLOTS, HashCommon.nextPowerOfTwo(2 * ids.length))];
+        size = ids.length;
+        placeAll(ids);
+    }
+
+    /** The loop stands still meanwhile, so each step is one in which the cache misses overlap. */
+    private void placeAll(int[] ids) {
+        int count = ids.length;
+        long[] hashes = new long[Math.min(count, HashKeyTable.LOOKUP_ROWS)];
+        for (int from = 0; from < count; from += hashes.length) {
+            int step = Math.min(hashes.length, count - from);
+            int sum = 0;
+            for (int i = 0; i < step; i++) {
+                hashes[i] = hashOfId.applyAsLong(ids[from + i]);
+            }
+            for (int i = 0; i < step; i++) {
+                sum += slots[home(hashes[i])];
+            }
+            fetched = sum;
+            for (int i = 0; i < step; i++) {
+                place(ids[from + i], hashes[i]);
+            }
+        }
     }
 
     /** Call while the id still has its hash. */
@@ -89,8 +115,7 @@ final class KeySlots {
         size--;
     }
 
-    private void place(int id) {
-        long hash = hashOfId.applyAsLong(id);
+    private void place(int id, long hash) {
         int slot = home(hash);
         while (slots[slot] != 0) {
             slot = following(slot);

@@ -49,11 +49,6 @@ final class NewestTimes {
         timesMs.set(id, TimesById.NONE_YET);
     }
 
-    /** The key's newest reading is no older. */
-    long atLeastMs(int id) {
-        return timesMs.get(id);
-    }
-
     boolean hasReadingPast(int id, long slide) {
         return timesMs.get(id) >= BlockColumns.startMs(slide + 1)
                 || isDeferredFrom(id, BlockColumns.startMs(slide + 1));

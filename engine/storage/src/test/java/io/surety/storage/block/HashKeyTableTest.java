@@ -58,6 +58,32 @@ class HashKeyTableTest {
     }
 
     @Test
+    void onceTheLastIdsAreFreedNewKeysTakeTheLowestAndTheRestAreStillFound() {
+        StreamSchema schema = SampleReadings.schema(0, false);
+        HashKeyTable keys = new HashKeyTable(schema, 3);
+        ReadingBatch batch = new ReadingBatch(schema, 1003);
+        for (int key = 0; key < 1003; key++) {
+            batch.longs(1)[batch.addRow()] = key;
+            if (key < 1000) {
+                keys.noteReading(keys.add(batch, key, 0), BlockColumns.startMs(key == 7 || key >= 990 ? 1 : 2), 0);
+            }
+        }
+
+        keys.freeThrough(1);
+
+        assertThat(keys.idLimit()).isEqualTo(990);
+        for (int key = 0; key < 1000; key++) {
+            assertThat(keys.find(batch, key)).isEqualTo(key == 7 || key >= 990 ? HashKeyTable.ABSENT : key);
+        }
+        assertThat(keys.add(batch, 1000, 0)).isEqualTo(7);
+        assertThat(keys.add(batch, 1001, 0)).isEqualTo(990);
+        ByteWriter out = new ByteWriter();
+        keys.write(out);
+        assertThat(HashKeyTable.read(schema, 4, new ByteReader(out.toBytes())).digest())
+                .isEqualTo(keys.digest());
+    }
+
+    @Test
     void aFullTableRefusesKeysUntilSomeExpire() {
         StreamSchema schema = SampleReadings.schema(0, false);
         HashKeyTable keys = new HashKeyTable(schema, 3);
