@@ -139,7 +139,7 @@ class ResourceLimitsTest {
             @Override
             public CompletableFuture<byte[]> snapshot() {
                 takenAt.add(count);
-                return CompletableFuture.completedFuture(new byte[5 << 20]);
+                return CompletableFuture.completedFuture(new byte[9 << 20]);
             }
         };
         Group<Long> group = node.consensus()
@@ -156,17 +156,17 @@ class ResourceLimitsTest {
             logMegabytes.accept(1);
         }
 
-        // Its unit of log is 8 MiB, where a small state's would be 4.
-        logMegabytes.accept(5);
+        // Its unit of log is 16 MiB, where a small state's would be 4.
+        logMegabytes.accept(11);
         node.consensus().setLull(() -> false);
-        logMegabytes.accept(7);
+        logMegabytes.accept(13);
         assertThat(takenAt).hasSize(1);
         node.consensus().setLull(() -> true);
         cluster.run(500);
         assertThat(takenAt).hasSize(2);
 
         node.consensus().setLull(() -> false);
-        logMegabytes.accept(17);
+        logMegabytes.accept(33);
         assertThat(takenAt).hasSize(3);
     }
 
