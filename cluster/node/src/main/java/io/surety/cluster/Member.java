@@ -151,6 +151,10 @@ final class Member {
         return webhookProgress;
     }
 
+    CompletableFuture<Void> shortenLogs() {
+        return replicas.shortenLogs();
+    }
+
     /** Ends its part in its groups, and takes none in any that is made from now on. */
     CompletableFuture<Boolean> leave() {
         leaving = true;

@@ -103,6 +103,11 @@ public final class Node implements Gateway {
         return node;
     }
 
+    /** For before a planned stop, so that it starts again sooner. It goes on serving meanwhile, and may never be done. */
+    public CompletableFuture<Void> shortenLogs() {
+        return Async.call(loop, () -> member == null ? CompletableFuture.completedFuture(null) : member.shortenLogs());
+    }
+
     /** Tells its peers that it is about to stop, so that it can start again while one of them is down. */
     public CompletableFuture<Boolean> leave() {
         return Async.call(loop, () -> member == null ? CompletableFuture.completedFuture(false) : member.leave());

@@ -45,6 +45,11 @@ public interface Group<R> {
      */
     void setFitToLead(boolean fit);
 
+    /** Takes a snapshot if a restart would have much to replay. It may never complete, so the caller must not wait for long. */
+    default CompletableFuture<?> shortenLog() {
+        return CompletableFuture.completedFuture(true);
+    }
+
     /** Stops this replica and deletes what it stored. */
     void delete();
 }

@@ -35,6 +35,7 @@ final class NodeCommand implements Callable<Integer> {
     /** A hung disk or a silent peer must not keep a node from stopping. */
     private static final long LEAVE_PATIENCE_MS = 1_000;
 
+    private static final long SNAPSHOTS_PATIENCE_MS = 2_000;
     private static final long FORCES_PATIENCE_MS = 200;
 
     @Option(names = "--id", required = true, paramLabel = "ID", description = "This node's name, for good.")
@@ -174,6 +175,10 @@ final class NodeCommand implements Callable<Integer> {
     }
 
     private static void leave(Node node, HostPlatform platform) {
+        node.shortenLogs()
+                .completeOnTimeout(null, SNAPSHOTS_PATIENCE_MS, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> null)
+                .join();
         var _ = node.leave()
                 .completeOnTimeout(false, LEAVE_PATIENCE_MS, TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> false)

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -133,6 +134,14 @@ public final class Replicas {
         } else {
             host.loop().execute(update);
         }
+    }
+
+    /** Spares the next start most of the partitions' replay. */
+    public CompletableFuture<Void> shortenLogs() {
+        return CompletableFuture.allOf(hosted.values().stream()
+                .filter(PartitionHost.class::isInstance)
+                .map(host -> ((PartitionHost) host).shortenLog())
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     public ReplicaHealth health() {

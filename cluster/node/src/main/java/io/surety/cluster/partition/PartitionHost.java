@@ -458,6 +458,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         return partition.group().status().members();
     }
 
+    public CompletableFuture<?> shortenLog() {
+        return partition.group().shortenLog();
+    }
+
     /** Called on the main loop, before {@link #delete}. */
     public void leaveGroup() {
         services.links().leaders().close(groupName);

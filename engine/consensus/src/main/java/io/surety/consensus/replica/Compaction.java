@@ -8,6 +8,7 @@ import io.surety.consensus.raft.RaftCore;
 import io.surety.platform.HeapBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Takes snapshots, and lets go of the log behind them: on disk at once, in memory when no follower is likely to want it. */
@@ -21,10 +22,16 @@ final class Compaction {
 
     private static final int MAX_KEPT_ENTRIES = 4096;
 
+    /** Less than this part of the usual log is replayed about as soon as a snapshot is taken. */
+    private static final int SHORT_DIVISOR = 8;
+
+    private record Shortening(long index, CompletableFuture<Boolean> done) {}
+
     private final Seat seat;
     private final StoredPeak peak;
 
     private final Deque<Long> recentCommitIndexes = new ArrayDeque<>();
+    private @Nullable Shortening shortening;
     private long savedIndex;
     private long savingIndex;
     private long savedBytes;
@@ -70,6 +77,16 @@ final class Compaction {
 
     void requestSnapshot() {
         wanted = true;
+    }
+
+    /** Completes the future once a snapshot covers what is committed now, or at once if that is little. */
+    void shorten(CompletableFuture<Boolean> done) {
+        if (unsavedBytes < seat.host().snapshotAfterBytes() / SHORT_DIVISOR) {
+            done.complete(true);
+        } else {
+            shortening = new Shortening(seat.core().commitIndex(), done);
+            requestSnapshot();
+        }
     }
 
     /** A leader keeps in memory what its followers lack, within limits. */
@@ -188,6 +205,10 @@ final class Compaction {
                 planNext(snapshot.state().length);
                 whenDone.run();
                 trim(0);
+                if (shortening != null && index >= shortening.index()) {
+                    shortening.done().complete(true);
+                    shortening = null;
+                }
             }
         });
     }

@@ -123,6 +123,13 @@ public final class Replica<R> implements Group<R> {
         return asLeader(Leadership::poll);
     }
 
+    @Override
+    public CompletableFuture<?> shortenLog() {
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        onMainLoop(() -> compaction.shorten(done));
+        return done;
+    }
+
     private <T> CompletableFuture<T> asLeader(BiConsumer<Leadership, CompletableFuture<T>> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
         onMainLoop(() -> {
