@@ -5,9 +5,11 @@ import io.surety.protocol.wire.Frame;
 import io.surety.protocol.wire.Message;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -35,6 +37,10 @@ final class NodeLink {
     private final long silenceNs;
     private final Credentials credentials;
     private final Map<Long, Consumer<Message>> requests = new LinkedHashMap<>();
+
+    /** The frames of one turn of the loop leave together, so that they share the nodes' wake-ups, messages and forced writes. */
+    private final List<Frame> unsent = new ArrayList<>();
+
     private @Nullable Connection connection;
     private long generation;
     private long lastRequestId = Frame.NO_REQUEST;
@@ -111,6 +117,7 @@ final class NodeLink {
             connection = null;
         }
         generation++;
+        unsent.clear();
         foreignTo = NEVER;
         brokenNs = nowNs;
         unansweredSinceNs = NEVER;
@@ -138,7 +145,15 @@ final class NodeLink {
                     reply -> whileCurrent(opened, () -> receive(reply)),
                     reason -> whileCurrent(opened, () -> close(reason)));
         }
-        connection.send(frame);
+        if (unsent.isEmpty()) {
+            whileCurrent(generation, this::sendUnsent);
+        }
+        unsent.add(frame);
+    }
+
+    private void sendUnsent() {
+        unsent.forEach(Objects.requireNonNull(connection)::send);
+        unsent.clear();
     }
 
     private void whileCurrent(long opened, Runnable action) {
