@@ -2,6 +2,9 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.consensus.model.Message;
+import io.surety.consensus.replica.Mail;
+import io.surety.control.ControlCalls;
 import io.surety.mesh.Envelope;
 import io.surety.mesh.Messenger;
 import io.surety.protocol.ReadingBatch;
@@ -24,6 +27,7 @@ class RoundCostsTest {
 
     private final Homes homes = new Homes(1, NODES);
     private final Map<Messenger.Kind, Integer> messages = new EnumMap<>(Messenger.Kind.class);
+    private int controlEntriesSent;
     private long ticks;
     private long unanswered;
 
@@ -39,6 +43,9 @@ class RoundCostsTest {
     @Test
     void tasksShareTheirCommitsAndProofs() {
         var _ = forcesASlide(20);
+        assertThat(controlEntriesSent / (NODES - 1) / SLIDES)
+                .as("entries of the control log")
+                .isLessThan(6);
         assertThat(aSlide(Messenger.Kind.CONSENSUS)).as("Raft's envelopes").isLessThan(700);
         assertThat(aSlide(Messenger.Kind.REQUEST)).as("calls").isLessThan(17);
     }
@@ -60,13 +67,23 @@ class RoundCostsTest {
         homes.simulation.network().eavesdrop((_, message) -> {
             ByteReader in = new ByteReader(message);
             in.skip(1);
-            messages.merge(Envelope.read(in).kind(), 1, Integer::sum);
+            Messenger.Kind kind = Envelope.read(in).kind();
+            messages.merge(kind, 1, Integer::sum);
+            if (kind == Messenger.Kind.CONSENSUS) {
+                Mail.open(in).letters().forEach(this::count);
+            }
         });
         homes.simulation.runFor(SLIDES * 1_000L);
         long forces = (forces() - forcesBefore) / SLIDES;
         assertThat(unanswered).as("batches on their way").isLessThanOrEqualTo(6);
         assertThat(homes.status("t0").lagSeconds()).isLessThanOrEqualTo(1);
         return forces;
+    }
+
+    private void count(Mail.Letter letter) {
+        if (letter.group().equals(ControlCalls.GROUP) && letter.message() instanceof Message.Append append) {
+            controlEntriesSent += append.entries().size();
+        }
     }
 
     private int aSlide(Messenger.Kind kind) {

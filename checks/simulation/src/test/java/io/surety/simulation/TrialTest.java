@@ -6,6 +6,7 @@ import io.surety.api.ClusterStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,23 @@ class TrialTest {
 
         assertOnTime("f" + MANY, from);
         assertThat(homes.status("f" + (MANY - 1)).state()).isEqualTo("delayed");
+    }
+
+    @Test
+    void filtersThatShareAPassEachGetTheirOwnAnswer() {
+        homes.loads = (home, _) -> 1_000 * home;
+        homes.run(5);
+        homes.apply(", partitions: 3", filtered(2_999), filtered(7_000), filtered(11_000));
+        homes.run(25);
+        assertThat(Stream.of("running", "f2999", "f7000", "f11000").map(this::lastMedian))
+                .containsExactly("5000", "7000", "9000", "null");
+    }
+
+    private String lastMedian(String task) {
+        return homes.results(task, homes.now() - 5, homes.now() - 5)
+                .getFirst()
+                .at("/globals/m")
+                .toString();
     }
 
     @ParameterizedTest

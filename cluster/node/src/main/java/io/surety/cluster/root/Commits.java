@@ -29,6 +29,7 @@ final class Commits {
     private CompletableFuture<Boolean> lastCommit = CompletableFuture.completedFuture(true);
     private CompletableFuture<Boolean> lastEcho = CompletableFuture.completedFuture(true);
     private long vouchedUntilMs = Long.MIN_VALUE;
+    private long echoSharedUntilMs = Long.MIN_VALUE;
     private long aloneUntilMs = Long.MIN_VALUE;
 
     private final class Shared {
@@ -71,7 +72,9 @@ final class Commits {
         if (nowMs() >= vouchedUntilMs) {
             return lastCommit.isDone() ? commit(List.of()) : lastCommit;
         }
-        if (lastEcho.isDone()) {
+        if (lastEcho.isDone() || nowMs() >= echoSharedUntilMs) {
+            // One whose message was lost must not hold up those who come later.
+            echoSharedUntilMs = nowMs() + VOUCHES_MS;
             lastEcho = hearFromMajority();
         }
         return lastEcho;
