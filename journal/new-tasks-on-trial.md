@@ -40,6 +40,8 @@ The 6.9 s came as the first manifest was committed. The controller's node was si
 
 ## What is left
 
+[Later runs](many-tasks-at-once.md) traced the stalls.
+
 - Each filter still has its own pass over a block, and its own rings, so most of 200 do not fit.
 - A node whose new rings lag says that it is not caught up, and lists them as missing.
 - Late tasks on trial still make the controller declare an overload, though no settled task of their priority gives way for it.
