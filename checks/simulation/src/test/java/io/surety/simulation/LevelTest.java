@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.surety.api.Release;
 import io.surety.api.UpgradeStatus;
 import io.surety.api.WrongStartException;
+import io.surety.mesh.Codec;
 import io.surety.platform.Disk;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.query.Json;
+import io.surety.query.plan.QueryPlan;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The releases here differ only in their levels. The audit's rolling upgrade has one with other formats. */
 class LevelTest {
@@ -128,6 +132,32 @@ class LevelTest {
         fresh.form();
 
         assertThat(simulation.await(fresh.gateway(2).upgradeStatus()).level()).isEqualTo(FIRST + 1);
+    }
+
+    @Test
+    void theEarlierReleaseTakesBackupsUntilTheUpgradeIsFinalized() {
+        BackupMachine operator = new BackupMachine(simulation);
+        List.of(0, 1, 2).forEach(node -> restart(node, NEW));
+        operator.backUp(cluster);
+        upgrade();
+
+        assertThatThrownBy(() -> new BackupMachine(simulation).backUp(cluster))
+                .hasMessageContaining("at level " + (FIRST + 1) + ", so this needs a later release");
+    }
+
+    @Test
+    void aPlanOfALaterVersionIsNotRead() {
+        QueryPlan plan = LiveCluster.manifest("", "outliers priority: 0")
+                .tasks()
+                .getFirst()
+                .plan();
+        String later = Json.MAPPER
+                .<ObjectNode>valueToTree(plan)
+                .put("version", QueryPlan.VERSION + 1)
+                .toString();
+
+        assertThatThrownBy(() -> Codec.json(QueryPlan.class).decode(Codec.STRING.encode(later)))
+                .hasMessageContaining("only a later release can run");
     }
 
     private void upgrade() {

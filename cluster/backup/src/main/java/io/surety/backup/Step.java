@@ -10,8 +10,8 @@ import io.surety.protocol.bytes.MalformedBytesException;
 
 /** One kind of request from the backup or restore command to a node, and its reply. Each may be repeated. */
 public record Step<Q, A>(String name, Codec<Q> request, Codec<A> reply) {
-    /** The command reads and writes the control state and the nodes' files, so this rises with any of those formats. */
-    public static final int VERSION = 2;
+    /** The command reads and writes the control state and the nodes' files, so this rose with those formats. From 3 on, the map's level tells them apart. */
+    public static final int VERSION = 3;
 
     /** Checksums that are made on arrival would vouch for whatever the network had damaged. */
     static <T> byte[] seal(Codec<T> codec, T value) {
@@ -29,7 +29,7 @@ public record Step<Q, A>(String name, Codec<Q> request, Codec<A> reply) {
             throw bad("the command and the node are of different releases");
         }
         try {
-            return codec.read(new ByteReader(message, 1, length - 1));
+            return codec.readAll(new ByteReader(message, 1, length - 1));
         } catch (MalformedBytesException e) {
             throw bad(String.valueOf(e.getMessage()));
         }

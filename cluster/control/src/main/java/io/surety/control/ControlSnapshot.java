@@ -1,5 +1,7 @@
 package io.surety.control;
 
+import io.surety.api.Release;
+import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Queries;
 import io.surety.control.history.History;
@@ -7,6 +9,8 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Method;
 import io.surety.platform.Network;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.Objects;
@@ -38,7 +42,13 @@ public record ControlSnapshot(byte[] bytes, SortedMap<String, Long> decided) {
 
     public ControlState state() {
         ControlState.Update whole = readState(new ByteReader(bytes));
-        return whole.with(Objects.requireNonNull(whole.map()));
+        ClusterMap map = Objects.requireNonNull(whole.map());
+        if (map.level() > Release.LEVEL) {
+            throw new SuretyException(
+                    ErrorCode.CONFLICT,
+                    "the cluster or its backup is at level " + map.level() + ", so this needs a later release");
+        }
+        return whole.with(map);
     }
 
     /** A snapshot with the same decisions and record, and another state that has the same tasks. */

@@ -9,6 +9,7 @@ import io.surety.operators.rows.PartitionRows;
 import io.surety.operators.rows.RowChanges;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Schedule;
@@ -256,6 +257,9 @@ public final class KeyedOperators {
         long slide = in.getSigned();
         List<byte[]> states = windows.stream().map(_ -> in.getBytes()).toList();
         boolean ofFirstFormat = in.remaining() == 0;
+        if (!ofFirstFormat && (in.getVarint() != CHECKPOINT_FORMAT || in.remaining() > 0)) {
+            throw new MalformedBytesException("a task's checkpoint is of a later release");
+        }
         for (int index = 0; index < windows.size(); index++) {
             byte[] saved = states.get(index);
             boolean suspect = ofFirstFormat

@@ -1,6 +1,7 @@
 package io.surety.operators.keyed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.index.ValueIndexes;
@@ -184,6 +185,9 @@ class KeyedOperatorsTest {
         long readBefore = blocks.readingsRead();
 
         KeyedOperators second = new KeyedOperators(plan, blocks, disk.indexes(), 0, 1, 204, globals);
+        byte[] later = checkpoint.clone();
+        later[later.length - 1]++;
+        assertThatThrownBy(() -> second.restore(later)).hasMessageContaining("of a later release");
         second.restore(checkpoint);
         assertThat(second.needsOlderBlocks()).isTrue();
         Span changes = second.advance(Span.empty(204, 205));

@@ -43,6 +43,14 @@ public record QueryPlan(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LocalCalendar calendar) {
     public static final int VERSION = 3;
 
+    /** A later release's plan may have the same fields, and other rules. */
+    public QueryPlan {
+        if (version > VERSION) {
+            throw new IllegalArgumentException(
+                    "a plan has version " + version + ", which only a later release can run");
+        }
+    }
+
     public QueryPlan(
             int version,
             long slideSeconds,
