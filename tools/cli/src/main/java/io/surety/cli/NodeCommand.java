@@ -2,6 +2,7 @@ package io.surety.cli;
 
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
+import io.surety.api.Release;
 import io.surety.api.WrongStartException;
 import io.surety.cli.local.NodePorts;
 import io.surety.cli.train.SelfTraining;
@@ -94,6 +95,9 @@ final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        // A peer may come back under its name at a new address, which the JVM would not look up again for 30 s.
+        System.getProperties().putIfAbsent("sun.net.inetaddr.ttl", "1");
+        System.getProperties().putIfAbsent("sun.net.inetaddr.negative.ttl", "1");
         InetAddress listenAddress = InetAddress.getByName(listenHost);
         requireSound(listenAddress);
         Thread preparing = Thread.ofPlatform().daemon().name("preparing").start(Node::prepare);
@@ -116,7 +120,7 @@ final class NodeCommand implements Callable<Integer> {
                 secrets == null ? null : secrets.peers(),
                 cause -> halt(cause, log));
         preparing.join();
-        Node node = start(platform, new NodeSettings(address, seeds, Server.replanner()));
+        Node node = start(platform, new NodeSettings(address, seeds, Server.replanner()).running(Release.named(Main.version())));
         stop.complete(() -> leave(node, platform));
         Access access = secrets == null ? Access.OPEN : secrets.clients();
         Server server = Server.start(node, access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());

@@ -1,6 +1,5 @@
 package io.surety.dataflow.host;
 
-import io.surety.api.NodeAddress;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.host.CrossCheck.Claim;
 import io.surety.platform.Loop;
@@ -170,7 +169,7 @@ final class Examination {
 
     private String differs(long slide, List<String> peers) {
         return "at slide " + slide + ", this node computed " + title + " (" + feed + ") otherwise than "
-                + NodeAddress.named(peers.stream());
+                + String.join(", ", peers);
     }
 
     private void report(String why) {
