@@ -120,7 +120,8 @@ final class NodeCommand implements Callable<Integer> {
                 secrets == null ? null : secrets.peers(),
                 cause -> halt(cause, log));
         preparing.join();
-        Node node = start(platform, new NodeSettings(address, seeds, Server.replanner()).running(Release.named(Main.version())));
+        Node node = start(
+                platform, new NodeSettings(address, seeds, Server.replanner()).running(Release.named(Main.version())));
         stop.complete(() -> leave(node, platform));
         Access access = secrets == null ? Access.OPEN : secrets.clients();
         Server server = Server.start(node, access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());
