@@ -46,5 +46,5 @@ A salvage adds every task afresh, which would have given old `window_end`s to th
 ## What stands in the way
 
 - **A retired revision's joins and inner tasks run until its results expire.** Its rows live at its derived stream's partitions, and readers' vertices run beside that stream. To stop a vertex, its inputs' floors must be let go, and nothing may share it afterwards.
-- **The first new result loads a view from its base**, with no reading ahead. It was on time in every test, but was not timed with large rows.
+- **The first new result loads a view from its base**, with no reading ahead. With 60,000 rows, of which 33,000 changed, it reached a subscriber 177 ms after its decision, against 7 to 86 ms for its neighbours. That is one run, on three real nodes of a crowded machine.
 - **A stopped task cannot be revised**, since it would never make the results before the switch.

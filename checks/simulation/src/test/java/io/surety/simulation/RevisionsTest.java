@@ -147,6 +147,30 @@ class RevisionsTest {
     }
 
     @Test
+    void aLongStepSwitchesAtItsNextResultAndCanBeCalledOffUntilThen() {
+        String sql =
+                "SELECT home, %d * COUNT(*) AS a FROM HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '%d' MINUTE) GROUP BY window_end, home";
+        grid.declare("partitions: 2");
+        grid.apply(task("t", sql.formatted(1, 1), 1, ""));
+        grid.steady = true;
+        grid.goLive();
+        long end = now() - now() % 60 + 240;
+        grid.run((int) (end - 45 - now()));
+        grid.apply(task("t", sql.formatted(2, 1), 2, ""));
+        grid.run(10);
+        assertThat(status().nextRevision().from()).isEqualTo(end);
+
+        // This one needs more readings than are kept, so the first revision must go on.
+        grid.apply(task("t", sql.formatted(3, 3), 3, ""));
+        grid.run(5);
+        assertThat(status().nextRevision().notBefore()).isEqualTo(end + 60);
+        grid.run(110);
+        assertThat(grid.results("t", end - 60, end + 60))
+                .map(result -> result.get("revision") + " " + result.at("/rows/0"))
+                .containsExactly("1 [0,120]", "1 [0,120]", "3 [0,1080]");
+    }
+
+    @Test
     void itWaitsOutHeldSeconds() {
         grid.declare("partitions: 2");
         grid.apply(
