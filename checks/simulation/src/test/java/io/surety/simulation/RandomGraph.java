@@ -115,6 +115,9 @@ final class RandomGraph {
     }
 
     Query revisionAt(String task, long windowEnd) {
+        if (newestRevisionOf(task) == 1) {
+            return revisions.get(task).getFirst();
+        }
         Map.Entry<Long, Integer> known = madeBy.get(task).floorEntry(windowEnd);
         return revisions.get(task).get((known == null ? madeBy.get(task).firstEntry() : known).getValue() - 1);
     }
