@@ -64,8 +64,11 @@ public final class ReadingBatch {
         for (int column = 0; column < columns; column++) {
             isText[column] = schema.columns().get(column).type().kind() == ColumnType.Kind.VARCHAR;
         }
-        longs = new long[columns][0];
-        strings = new String[columns][0];
+        // An array of two dimensions would be a slow call into the JVM.
+        longs = new long[columns][];
+        strings = new String[columns][];
+        Arrays.fill(longs, new long[0]);
+        Arrays.fill(strings, new String[0]);
         grow(expectedRows);
     }
 

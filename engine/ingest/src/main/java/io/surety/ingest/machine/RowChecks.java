@@ -81,9 +81,12 @@ public final class RowChecks {
     /** A key that has an id was checked when it got that. */
     public boolean allValid(NumberedBatch batch) {
         List<Integer> keyColumns = batch.readings().schema().keyColumns();
-        return checks.stream()
-                .allMatch(check ->
-                        check.passesAll(keyColumns.contains(check.column) ? batch.strangers() : batch.readings()));
+        for (Check check : checks) {
+            if (!check.passesAll(keyColumns.contains(check.column) ? batch.strangers() : batch.readings())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public boolean hasText() {
