@@ -6,37 +6,37 @@
 
 [The stages' gains had not added up](uneven-fleets-measured.md), so all of each node was sampled with async-profiler, kernel stacks included. Nanoseconds are for a saved reading of `wild`, **over all three nodes**, with the kernel's part in brackets. The window was 60 s, full and expiring, and the JVMs two to four minutes old.
 
-Three nodes and the sender shared five cores of a machine with two to four times more work than cores. So each column is one run, times are about a third too long, and only shares count. The first two are of `a82ebbd6`. The others have most of the changes below.
+Three nodes and the sender shared five cores of a machine with two to four times more work than cores. So each column is one run, times are about a third too long, and only shares count. The first and the third are of `a82ebbd6`. The second has the changes below, and other work that had landed by then. The last two have most of those changes.
 
-| | live, 4 million plugs | flat out, 10 million | flat out, 1 million, after 700 s | flat out, 2 million, text keys |
-| --- | --- | --- | --- | --- |
-| leader: decoding and proving ids | 54 (2) | 49 (1) | 33 | 56 (4) |
-| leader: late rows, and resends of closed seconds | **93** (31) | **136** (56) | 24 | 74 (2) |
-| decoding the log | 17 | 14 | 15 | 22 |
-| verdicts, and dealing into piles | 85 (2) | 89 (1) | 70 | 82 |
-| resends in open seconds | 47 (1) | 59 (1) | 35 | 40 |
-| sealing, about 2.3 times a second and replica | 58 (1) | 56 (1) | 53 | 53 |
-| outage rule: rhythms | 28 (1) | 25 | 17 | 16 |
-| outage rule: examining a second, only under a wall clock | 33 (1) | 0 | 0 | 0 |
-| counts | 28 (2) | 19 (1) | 51 | 42 |
-| keyed window, with expiry | 27 (3) | 30 (4) | 38 | 41 |
-| value index | 15 (3) | 17 (5) | 18 | 24 |
-| rows | 28 (1) | 25 | 30 | **120** |
-| results | 30 (1) | 27 (1) | 38 | **133** |
-| snapshots and checkpoints | 18 | **42** (1) | 12 | 26 |
-| writing blocks, scrubbing, saving counts of refusals, workers' turns | 78 (31) | 73 (37) | 63 | 106 (41) |
-| log | 36 (26) | 16 (10) | 23 | 57 (41) |
-| Raft | 21 (1) | 14 | 14 | 30 |
-| sockets, calls and waking threads | 181 (90) | 103 (47) | 146 | 260 (121) |
-| control, and the rest | 26 | 22 | 32 | 45 |
-| collector | 45 (3) | 40 (2) | 50 | **184** |
-| compilers | 96 (3) | 36 (1) | 58 | 170 |
-| **total** | **1,043** (204) | **890** (170) | **819** | **1,579** (248) |
-| bytes written, and read by calls, at a node | 10.5, **70** | **14.5**, **113** | | 11.2, 7.5 |
+| | live, 4 million plugs | the same, after | flat out, 10 million | flat out, 1 million, after 700 s | flat out, 2 million, text keys |
+| --- | --- | --- | --- | --- | --- |
+| leader: decoding and proving ids | 54 (2) | 51 (3) | 49 (1) | 33 | 56 (4) |
+| leader: late rows, and resends of closed seconds | **93** (31) | 38 (2) | **136** (56) | 24 | 74 (2) |
+| decoding the log | 17 | 18 | 14 | 15 | 22 |
+| verdicts, and dealing into piles | 85 (2) | 89 (2) | 89 (1) | 70 | 82 |
+| resends in open seconds | 47 (1) | 34 (1) | 59 (1) | 35 | 40 |
+| sealing, about 2.3 times a second and replica | 58 (1) | 51 (1) | 56 (1) | 53 | 53 |
+| outage rule: rhythms | 28 (1) | 16 | 25 | 17 | 16 |
+| outage rule: examining a second, only under a wall clock | 33 (1) | 24 | 0 | 0 | 0 |
+| counts | 28 (2) | 29 (2) | 19 (1) | 51 | 42 |
+| keyed window, with expiry | 27 (3) | 30 (2) | 30 (4) | 38 | 41 |
+| value index | 15 (3) | 13 (2) | 17 (5) | 18 | 24 |
+| rows | 28 (1) | 27 (1) | 25 | 30 | **120** |
+| results | 30 (1) | 28 (1) | 27 (1) | 38 | **133** |
+| snapshots and checkpoints | 18 | 16 (1) | **42** (1) | 12 | 26 |
+| writing blocks, scrubbing, saving counts of refusals, workers' turns | 78 (31) | 60 (21) | 73 (37) | 63 | 106 (41) |
+| log | 36 (26) | 33 (23) | 16 (10) | 23 | 57 (41) |
+| Raft | 21 (1) | 25 (1) | 14 | 14 | 30 |
+| sockets, calls and waking threads | 181 (90) | 171 (84) | 103 (47) | 146 | 260 (121) |
+| control, and the rest | 26 | 25 | 22 | 32 | 45 |
+| collector | 45 (3) | 41 (2) | 40 (2) | 50 | **184** |
+| compilers | 96 (3) | 80 (3) | 36 (1) | 58 | 170 |
+| **total** | **1,043** (204) | **899** (152) | **890** (170) | **819** | **1,579** (248) |
+| bytes written, and read by calls, at a node | 10.5, **70** | 10.9, 6.4 | **14.5**, **113** | | 11.2, 7.5 |
 
 **Why the gains had not added up.** The stages that had been timed alone are a third of the total. The largest one on readings was in no small benchmark: 5% of `wild`'s rows come after their close. And the expected culprit is innocent: the keyed window goes by tiles and not by random ids, and takes 3%.
 
-The heap after a collection, at a node with subscribers, was 170 bytes a plug at 4 million and 128 at 10 million. The Raft log and its spare pages are 44 and 22 of those, since they have a fixed bound. Keys and rhythms take 35, rows and regroupings 26, and open seconds 19.
+The heap after a collection, at a node with subscribers, was 170 bytes a plug at 4 million and 128 at 10 million. The Raft log and its spare pages are 44 and 22 of those, since they have a fixed bound. After the changes it was 169 at 4 million, in one sample. At 10 million, keys and rhythms take 35, rows and regroupings 26, and open seconds 19.
 
 ## The changes
 
@@ -44,17 +44,17 @@ The heap after a collection, at a node with subscribers, was 170 bytes a plug at
 
 | what was wrong | change | its own gain |
 | --- | --- | --- |
-| The late rows of one parcel lie all over their block, so each such batch read half of it again: 4.5 KB a row. | A block that is being searched stays on the heap until two closes pass without a search, within the caches' share. Only leaders search. | In nodes at 4 million, 93 to 36 ns with the next change, and 70 to 6 bytes read. By arithmetic it takes 13 bytes a plug. |
+| The late rows of one parcel lie all over their block, so each such batch read half of it again: 4.5 KB a row. | A block that is being searched stays on the heap until two closes pass without a search, within the caches' share. Only leaders search. | In nodes at 4 million, 93 to 38 ns with the next change, and 70 to 6 bytes read. By arithmetic it takes 13 bytes a plug. |
 | A resent row waited for four cache misses in turn, after five more for its key's newest time. A pile was scanned from its top. | The slide's bit is asked first. Rows are sought 32 at a time, a step for all of them. A scan starts at the height of the last find. | Replay: 13 to 9.5 for the first and the last, and then to 7.6. |
-| Scrubbing meant to read 128 KiB a visit, but a value was read whole. That is twice the stream's volume, from the disk, on the worker. | It reads part of a value. | It had been 16 ns at 10 million, and 2% on [machines of 8 GB](where-the-time-goes.md). |
+| Scrubbing meant to read 128 KiB a visit, but a value was read whole. That is twice the stream's volume, and under a long window comes from the disk. | It reads part of a value. | It had been 16 ns at 10 million, and 2% on [machines of 8 GB](where-the-time-goes.md). |
 | At 10 million a snapshot of about 50 MB followed every 32 MB of log. | A large state gets twice the log. | Half the snapshots, by arithmetic. It costs about 10 bytes a plug, and a restart replays 4 s more. |
-| Rhythms remembered one step, and keys that skip take hundreds. | A small table of steps | Replay, in a fleet's first minute: 19 to 7.6. In nodes, 28 to 15. |
-| Examining a second made several calls for each key that left long ago. A lagging node does it several times a second, and spent 138 ns there. | Bitmaps say which keys have open readings. | Replay of a young fleet: 9.7 to 7.6. |
+| Rhythms remembered one step, and keys that skip take hundreds. | A small table of steps | Replay, in a fleet's first minute: 19 to 7.6. In nodes, 28 to 16. |
+| Examining a second made several calls for each key that left long ago. A lagging node does it several times a second, and spent 138 ns there. | Bitmaps say which keys have open readings. | Replay of a young fleet: 9.7 to 7.6. In nodes, 33 to 24. |
 | Sealing chained and gathered rows that have one place each. | They are put in their keys' cells, and compressed. This replaces the case of full tiles in order. | Replay: 22 to 18.5. **On `moving`, 7.4 to 8.6.** |
-| Dealing waited for each pile's top. In a batch of 300 rows, most runs are one or two rows. | Tops are fetched first, and short runs are dealt row by row. | Replay: 11.2 to 9.2; in batches of 300, 22 to 16. |
+| Dealing waited for each pile's top. In a batch of 300 rows, most runs are one or two rows. | Tops are fetched first, and short runs are dealt row by row. | Replay: 11.2 to 9.2; in batches of 300, 22 to 16. **Nodes' verdicts showed no gain.** |
 | When a partition's highest id was freed, every replica built its whole index again, at the same entry. Each rise of the floor looked at every key. | The index stays. A bitmap finds the keys to free. Keys are placed in steps whose misses overlap. | For 1.67 million keys, alone: that stall 345 to 6 ms, a rise 6 to 0.5, a restore 380 to 110, a doubling 108 to 53. |
 | Each batch made arrays of two dimensions, which is a call into the JVM. | Two plain arrays. It came after the runs below. | Replay, in batches of 300: 2.9 to 1.5. |
-| A table's changes waited for several misses in each page. | Pages are fetched 16 at a time. | Not timed alone. |
+| A table's changes waited for several misses in each page. | Pages are fetched 16 at a time. | In nodes, rows and results went from 58 to 54, which is within the noise. |
 
 ## What failed
 
@@ -64,7 +64,7 @@ The heap after a collection, at a node with subscribers, was 170 bytes a plug at
 | Fetching a pile before it is sealed | 18.9 to 18.0, within the noise |
 | For small batches: fetching each row's place; each pile's top; clearing each new chunk | 14 to 22; 15; 17 |
 
-**Wrong guess: that sealing was bound by its instructions.** Cells were expected to halve it. They took a sixth off, and nothing that a node's profile could show, since the time goes on reading piles and blocks that have left the cache.
+**Wrong guess: that sealing was bound by its instructions.** Cells were expected to halve it. They took a sixth off in replay and a ninth in nodes, since the time goes on reading piles and blocks that have left the cache.
 
 ## All together
 
@@ -95,7 +95,7 @@ No seed had readings enough for a dense second. About one in seven now has a `Cr
 
 ## What stands in the way
 
-- **No stage has a tenth any more**, but for sockets and waking. Five million a CPU-second is 200 ns, and decoding, verdicts, resends and sealing alone take about 170 on a busy machine. They wait for memory: a row is written to a pile, read, sealed, and then read and sealed again for an estimate, for its stragglers and for a snapshot.
+- **No stage has over a tenth any more**, but for sockets and waking. Five million a CPU-second is 200 ns, and decoding, verdicts, resends and sealing alone take about 190 on a busy machine. They wait for memory: a row is written to a pile, read, sealed, and then read and sealed again for an estimate, for its stragglers and for a snapshot.
 - **Three replicas do all of that.** One that only logs would save about a sixth. One that [only stores](storing-replicas.md) saves a third of the keyed window, the index and the rows, which is 3%. Neither was tried here.
 - Counting an open second from its piles, with no seal, should save 15 ns. One buffer from socket to apply would save about 14, and storing milliseconds apart under 3.
 - **Seven bytes written** is under the log's 4 and the block's 3.3 together. It needs blocks with no milliseconds, which resends need, or a log that is the block.
