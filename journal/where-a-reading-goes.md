@@ -1,12 +1,12 @@
 # Where a reading's time goes, and what that led to
 
-**At 7 million plugs of `wild`, live on three two-core nodes, a reading now takes 615 to 654 ns where it took 731 to 748. That is 1.6 million a CPU-second, and the target is 5. The nodes take a tenth more memory for it. Ten million plugs now go live, which they did not, but that run was cut off with no figures, and results seemed to lag by seconds.**
+**At 7 million plugs of `wild`, live on three two-core nodes, a reading now takes 615 to 654 ns where it took 731 to 748. That is 1.5 to 1.6 million a CPU-second, and the target is 5. The nodes take a tenth more memory for it. Ten million plugs are not carried yet: in one run they went live, which they had not, but results then stayed about 10 s late.**
 
 ## The whole process
 
 [The stages' gains had not added up](uneven-fleets-measured.md), so all of each node was sampled with async-profiler, kernel stacks included. Nanoseconds are for a saved reading of `wild`, **over all three nodes**, with the kernel's part in brackets. The window was 60 s, full and expiring, and the JVMs two to four minutes old.
 
-Three nodes and the sender shared five cores of a machine with two to four times more work than cores. So each column is one run, times are about a third too long, and only shares count. The first and the third are of `a82ebbd6`. The second has the changes below, and other work that had landed by then. The last two have most of those changes.
+Three nodes and the sender shared five cores of a machine with two to four times more work than cores. So each column is one run, times are perhaps a third too long, and only shares count. The first and the third are of `a82ebbd6`. The second has the changes below, and other work that had landed by then. The last two have most of those changes.
 
 | | live, 4 million plugs | the same, after | flat out, 10 million | flat out, 1 million, after 700 s | flat out, 2 million, text keys |
 | --- | --- | --- | --- | --- | --- |
@@ -85,7 +85,7 @@ SURETY_JAVA_OPTS=-Xmx4g surety bench steady --plugs 7000000 --window 60 --fill 0
 
 No on-time reading was refused, and the new build had no wrong answer. The old one's were not checked. Both senders were the same program, so their difference is not explained. The halves of the machine may be unequal, and were not swapped.
 
-One pair had 10 million plugs, which is 6.35 million readings a second. The old build saved about 7 million a second once warm, and was still 7 s behind when it was stopped at 168 s. The new one saved about 8 million, and went live after 90 s. It then saved 5.4 to 7.6 million in each ten seconds until it was stopped, before its timing ended. So it has a fifth to spare at best, which is too little for a fault. **Faults at 10 million, and 20 million on six nodes, were not run.**
+One pair had 10 million plugs, which is 6.35 million readings a second. The old build saved about 7 million a second once warm, and was still 7 s behind when it was stopped at 168 s. The new one saved about 8 million, and went live after 90 s. It then saved 5.4 to 7.6 million in each ten seconds until it was stopped, before its timing ended. By the benchmark's lines of progress, results were about 10 s late all that while. That looks like a hold, and was not traced. So it has a fifth to spare at best, which is too little for a fault. **Faults at 10 million, and 20 million on six nodes, were not run.**
 
 ## Dense seconds in the simulation
 
