@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Twenty million plugs of `wild` do not run on six two-core nodes. The cores are full at 11 million. At 8 million a quiet second takes 266 ms, where the limit is about 20, and for half of the run results were 10 to 25 s late because seconds were held.**
+**Twenty million plugs of `wild` do not run on six two-core nodes: the cores are full at 11 million. Eight million run, and a quiet second takes 203 ms where the limit is about 20. But they miss 500 ms after every kind of event, by 3 to 19 s. No smaller fleet has been run there, so the largest that holds is not known.**
 
 ## The questions
 
@@ -60,7 +60,7 @@ At `c7d47a9f`, with 8 million plugs. These are the 63 quiet seconds after the wi
 | node4, all the time | 23 | 3 | 7 | 2 | 1 | 2 | 18 | 1 | 2 | 42 | 52 | 0 | 1 |
 | node5, all the time | 26 | 3 | 8 | 2 | 2 | 2 | 20 | 2 | 1 | 35 | 72 | 0 | 1 |
 
-A send took 95 ms at the median, and 3.4 s at the p99, over the whole run. No on-time reading was refused.
+A send took 95 ms at the median, and 3.4 s at the p99, over the whole run. No on-time reading was refused, and no checked answer was wrong.
 
 ## What it says
 
@@ -93,4 +93,59 @@ A node gets 1.35 of its two cores, after the tunnels and the host. At 11 million
 | closing; encoding blocks; decoding batches | 4%; 3%; 3% |
 | rows, counts, keyed operators and the index together | 3% |
 
-So the query itself is a thirtieth of the cost. Twenty million need about 450 ns a reading over all three copies, and it takes 1,050.
+So the query itself had a thirtieth of the CPU, though less than its usual share, since held seconds make no rows. Twenty million need about 450 ns a reading over all three copies, and it takes 1,050.
+
+## Through events
+
+A later build, in which a writer ends its hold on a second once it has passed it, ran 8 million plugs on six other machines. It had [three trial changes](results-before-readings.md), each on in half of the seconds. **Its answers are unchecked**: I fetched the shards' records while they were still being written.
+
+| event, 35 to 55 s apart | result decided until the next event: median, worst ms |
+| --- | --- |
+| none, but one node has 41% of its CPU stolen | 283, 7,261 |
+| that node is replaced by an empty one | 316, 911 |
+| a node is frozen for 10 s | 1,869, 7,261 |
+| a disk takes 10 operations a second, for 10 s | 933, 4,685 |
+| 1% of the nodes' packets are lost, for 10 s | 787, 2,739 |
+| the controller is killed, and restarts 3 s later | 400, 3,413 |
+| a zone is away for 20 s | 9,290, 18,632 |
+
+The spells of 20 s with no fault were gone. But the nodes are 72 to 90% busy, so there is little to catch up with, and one event's tail runs into the next. Four nodes cannot carry this fleet, so neither can six that must survive a zone.
+New and deleted tasks, a rolling upgrade and a zone away for ten minutes were not run.
+
+## The second table
+
+At `feacb5f0` with the same trial changes, on those machines, with corrected clocks. These are 60 quiet seconds while the window was filling. No checked answer was wrong, and no on-time reading was refused.
+
+| ms after the close, in the median second | seconds | half of the machines | 90% | the last | enough replicas | the same, p99 | worst | who was last | why |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| readings saved | 60 | -2401 | -2135 | -2135 | -2135 | -1705 | -1705 | shard 0 30%, shard 3 25% |  |
+| second closed | 60 | 51 | 88 | 88 | 72 | 274 | 274 | node1 45%, node2 23% | a slower machine 43%, more work 40% |
+| counts in | 60 | 81 | 112 | 112 | 80 | 294 | 294 | node0 43%, node1 33% | more work 51%, a slower machine 41% |
+| threshold known | 60 | 122 | 137 | 137 | 122 | 324 | 324 | node1 33%, node4 31% | waiting for others 48%, more work 26% |
+| rows computed | 60 | 172 | 302 | 302 | 159 | 440 | 440 | node0 45%, node1 38% | more work 66%, a slower machine 33% |
+| result decided | 60 | 178 | 178 | 178 | 178 | 458 | 458 | node0 100% | more work 84%, a slower machine 15% |
+| delivered | 60 | 193 | 203 | 203 | 203 | 501 | 501 | shard 3 55%, shard 2 31% |  |
+
+| % of the nodes' time | workers | results, control, rest | sending | log | compiler | collector | other programs | stolen | idle, disk busy | idle | loops queued for a core | loops on disk | paused |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| until second closed | 30 | 2 | 9 | 2 | 4 | 1 | 19 | 9 | 1 | 23 | 98 | 0 | 2 |
+| until counts in | 26 | 2 | 9 | 2 | 4 | 1 | 20 | 9 | 1 | 25 | 104 | 0 | 1 |
+| until threshold known | 23 | 4 | 9 | 2 | 5 | 1 | 20 | 8 | 1 | 26 | 108 | 0 | 2 |
+| until rows computed | 31 | 10 | 9 | 2 | 5 | 2 | 21 | 7 | 0 | 13 | 178 | 0 | 3 |
+| until result decided | 22 | 9 | 9 | 2 | 5 | 2 | 20 | 8 | 1 | 22 | 156 | 0 | 2 |
+| until delivered | 20 | 12 | 10 | 2 | 6 | 1 | 21 | 7 | 1 | 21 | 170 | 0 | 2 |
+| from the close until 90% delivered | 26 | 5 | 9 | 2 | 5 | 1 | 20 | 8 | 1 | 22 | 125 | 0 | 2 |
+| node0, all the time | 23 | 4 | 10 | 3 | 3 | 2 | 19 | 17 | 1 | 19 | 124 | 0 | 2 |
+| node1, all the time | 21 | 3 | 8 | 3 | 5 | 1 | 15 | 22 | 1 | 21 | 110 | 0 | 2 |
+| node2, all the time | 22 | 2 | 9 | 2 | 2 | 2 | 21 | 4 | 1 | 35 | 79 | 0 | 1 |
+| node3, all the time | 16 | 2 | 6 | 2 | 2 | 1 | 15 | 0 | 2 | 55 | 36 | 0 | 1 |
+| node4, all the time | 20 | 2 | 8 | 2 | 2 | 1 | 18 | 7 | 2 | 38 | 61 | 0 | 1 |
+| node5, all the time | 21 | 3 | 8 | 2 | 2 | 2 | 17 | 1 | 2 | 42 | 56 | 0 | 1 |
+
+Over the four timed minutes a reading cost 956 ns, and a send took 96 ms at the median and 2.9 s at the p99. The worst result took 4.7 s, when [a slow machine was handed the lead](slow-machines-and-the-lead.md). While the load rose, in 30 s onto cold nodes, it took 8.5 s.
+
+## What stands in the way
+
+1. **CPU for a reading.** It must halve for 20 million to run at all here, and halve again to leave room for a zone's loss. Less than half of a node's CPU is its workers'.
+2. **Slow machines lead.** In both tables the node with the most stolen or dearest CPU was last most often.
+3. **The measuring.** A fifth of each machine goes to tunnels that a real network lacks, and the log of milestones takes a few percent more.
