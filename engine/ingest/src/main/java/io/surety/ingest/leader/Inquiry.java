@@ -77,6 +77,11 @@ public final class Inquiry {
                         || (peers(debts, own).isEmpty() && !isShort(debts, own, below)));
     }
 
+    /** Whether the partition has keys enough to tell a second by, and no heirs. */
+    boolean judgesAlone() {
+        return machine.store().keys().size() > KEYS_THAT_TELL && machine.tenure().through() == Tenure.UNDECIDED;
+    }
+
     /** Replaced keys only make up for what a second lacks. So a large partition that lacks nothing need not look for them. */
     boolean needsReplacements(Debts debts, double below) {
         if (machine.store().keys().size() <= KEYS_THAT_TELL || debts.second().fence() != Tenure.UNDECIDED) {

@@ -26,6 +26,9 @@ final class Warden {
 
     private static final int LEAST_WORK_A_SLIDE = 1 << 10;
 
+    /** A review comes at least once in this time before a close. */
+    private static final int LOOK_AHEAD_MS = 400;
+
     private final PartitionContext context;
     private final PartitionMachine machine;
     private final BlockStore store;
@@ -44,6 +47,9 @@ final class Warden {
     private long shortUntilMs;
     /** The keys that owed the last second to close with no latecomers expected. */
     private long usuallyOwing;
+
+    /** Of the next second, as it stood just before it was due. */
+    private @Nullable Debts foreseen;
 
     private long wakeAtMs = Long.MAX_VALUE;
     private boolean busy;
@@ -101,6 +107,7 @@ final class Warden {
         if (outage != null) {
             context.followSenders(onCommit);
             inquiry.askAhead(nowMs);
+            lookAhead(next, nowMs);
         }
         if (outage == null || due < next) {
             hold = null;
@@ -165,7 +172,43 @@ final class Warden {
         return rolls.debts(slide, slide, machine.holds().habits().rhythms(), nowMs);
     }
 
+    /** A large partition takes tens of milliseconds to find its debts, and every result would wait for that. */
+    private void lookAhead(long slide, long nowMs) {
+        long dueAtMs = machine.timetable().dueAtMs(slide);
+        if (nowMs < dueAtMs
+                && nowMs >= dueAtMs - LOOK_AHEAD_MS
+                && (foreseen == null || foreseen.second().slide() != slide)
+                && inquiry.judgesAlone()
+                && !context.senders().decides() && io.surety.platform.Trial.on(1, dueAtMs)) {
+            foreseen = rolls.debtsWithoutReplacements(slide, slide, machine.holds().habits().rhythms(), dueAtMs);
+        }
+    }
+
+    /** More readings only pay debts. So a second that could close with those foreseen needs no second look. */
+    private boolean closeAsForeseen(long slide, double below, long nowMs) {
+        Debts debts = foreseen;
+        foreseen = null;
+        if (debts == null
+                || debts.second().slide() != slide
+                || !inquiry.judgesAlone()
+                || context.expectsLatecomers(slide)
+                || inquiry.needsReplacements(debts, below)) {
+            return false;
+        }
+        Roll own = rolls.of(debts);
+        boolean mayLack = HoldRule.mayLack(own, debts.second(), below);
+        if (closesAtMs(slide, new Inquiry.Outcome(own, own, mayLack, false, true), below) > machine.clockMs()) {
+            return false;
+        }
+        usuallyOwing = own.keys().owing();
+        commit(new Command.Close(lastReadyAfter(slide, below, nowMs)));
+        return true;
+    }
+
     private void examine(long slide, Outage outage, long nowMs) {
+        if (closeAsForeseen(slide, outage.below(), nowMs)) {
+            return;
+        }
         busy = true;
         long appliedMs = machine.clockMs();
         Rhythms rhythms = machine.holds().habits().rhythms();
