@@ -76,7 +76,7 @@ public final class TimeSpent {
     private static final Logger LOG = LoggerFactory.getLogger("Milestone");
     private static final File THREADS = new File("/proc/self/task");
     private static final long EVERY_MS = 25;
-    /** Listing the threads, and reading those of no group, would take as long as all the rest. */
+    /** Listing the threads, reading their states, and timing those of no group would take longer than all the rest. */
     private static final int ALL_EVERY = 7;
 
     private static final long TICK_MICROS = 10_000;
@@ -93,7 +93,7 @@ public final class TimeSpent {
 
     public static void logWithMilestones() {
         if (LOG.isDebugEnabled() && THREADS.isDirectory()) {
-            Thread.ofPlatform().daemon().name("time-spent").start(new TimeSpent()::run);
+            Thread.ofPlatform().daemon().name("time-spent").start(() -> new TimeSpent().run());
         }
     }
 
@@ -104,7 +104,7 @@ public final class TimeSpent {
                 Thread.sleep(EVERY_MS - System.currentTimeMillis() % EVERY_MS);
                 LOG.debug("{}", sample(kernel));
             }
-        } catch (IOException | InterruptedException e) {
+        } catch (IOException | InterruptedException | RuntimeException e) {
             LOG.warn("No longer logging how time is spent", e);
         }
     }
@@ -145,13 +145,13 @@ public final class TimeSpent {
             }
             try {
                 // A new thread has its parent's name for a moment.
-                if (thread.samples++ < 2 || thread.group.isLoop() || thread.group == Group.LOG) {
+                if (thread.samples++ < 2 || (all && (thread.group.isLoop() || thread.group == Group.LOG))) {
                     String state = read(thread.state);
                     thread.group =
                             thread.samples > 2 ? thread.group : Group.of(state.substring(state.indexOf('(') + 1));
                     boolean onDisk = state.charAt(state.lastIndexOf(')') + 2) == 'D';
-                    loopsOnDisk += onDisk && thread.group.isLoop() ? 1 : 0;
-                    logsOnDisk += onDisk && thread.group == Group.LOG ? 1 : 0;
+                    loopsOnDisk += onDisk && thread.group.isLoop() ? ALL_EVERY : 0;
+                    logsOnDisk += onDisk && thread.group == Group.LOG ? ALL_EVERY : 0;
                 }
                 String[] times = read(thread.times).split(" ", -1);
                 long ran = Long.parseLong(times[0]) - thread.ranNs;
