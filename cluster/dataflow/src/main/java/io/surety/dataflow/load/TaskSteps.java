@@ -76,6 +76,11 @@ final class TaskSteps {
         return Math.max(highestOf(live), highestOf(loading));
     }
 
+    /** Whether the next step is one that a result may be waiting for. */
+    boolean nextIsAwaited() {
+        return !isEmpty() && nextQueue().first().urgency.compareTo(Urgency.AWAITED) <= 0;
+    }
+
     /** When the next step is due, by the worker's count of its shares, which stands at {@code now}. */
     long due(long now) {
         return dueOf(nextQueue().first().priority, now);

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * Decides what a worker loop does next. Only one turn is ever queued on the loop, so no step waits for a backlog of less
  * urgent ones. Ingest, tasks and upkeep share the time by start-time fair queueing: a step puts its kind off by its duration
  * times a price, and the kind that is due first goes next. Ingest is <em>outranked</em> while work of a higher priority
- * waits, and then has only a small share. Any loop may submit.
+ * waits, and then has only a small share. A worker that has had time to spare first gives that to what results wait for. Any loop may submit.
  */
 final class Worker {
     // While all three have work, ingest gets 80% of the time, tasks 13% and upkeep 7%.
@@ -26,6 +26,9 @@ final class Worker {
 
     /** A long step, as when the node was paused, must not make its replica pass for stuck afterwards. */
     private static final long MOST_OWED_NANOS = 500_000_000;
+
+    /** Readings have seconds until their close, and results have none. But senders must not take the wait for a fault. */
+    private static final long MOST_SPARE_NANOS = 150_000_000;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -48,6 +51,8 @@ final class Worker {
     private final Lanes.Lane overdueRequests = new Lanes.Lane(new Work.Spare());
     private Priorities followed = Priorities.NONE;
     private long outrankedOwesNanos;
+    private long spareNanos;
+    private boolean resting = true;
     private long now;
     private long partsDue;
     private long upkeepDue;
@@ -131,6 +136,9 @@ final class Worker {
     }
 
     private void takeTurn() {
+        if (resting) {
+            spareNanos = Math.min(MOST_SPARE_NANOS, spareNanos + sinceLastStepMs() * 1_000_000);
+        }
         follow(priorities.get());
         for (Runnable enqueue = arrivals.poll(); enqueue != null; enqueue = arrivals.poll()) {
             enqueue.run();
@@ -141,7 +149,8 @@ final class Worker {
         runNext();
         steppedAtMs = clock.monotonicMs();
         turnQueued.set(false);
-        if (!(arrivals.isEmpty() && parts.isEmpty() && tasks.isEmpty() && upkeep.isEmpty())) {
+        resting = arrivals.isEmpty() && parts.isEmpty() && tasks.isEmpty() && upkeep.isEmpty();
+        if (!resting) {
             queueTurn();
         }
     }
@@ -169,6 +178,11 @@ final class Worker {
     }
 
     private long runByShares(boolean withIngest) {
+        if (spareNanos > 0 && barriers == 0 && tasks.nextIsAwaited() && tasks.highest() >= parts.highest()) {
+            long nanos = tasks.runNext(now, 0);
+            spareNanos -= nanos;
+            return nanos;
+        }
         long partsAt = withIngest ? Math.max(now, partsDue) : NEVER;
         long tasksAt = tasks.isEmpty() || barriers > 0 ? NEVER : tasks.due(now);
         long upkeepAt = upkeep.isEmpty() || barriers > 0 ? NEVER : Math.max(now, upkeepDue);

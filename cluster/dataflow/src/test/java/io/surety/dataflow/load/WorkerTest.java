@@ -71,6 +71,34 @@ class WorkerTest {
     }
 
     @Test
+    void awaitedSlicesGoBeforeIngestForAsLongAsTheWorkerHasRested() {
+        simulation.runFor(10);
+        Lanes.Lane lane = new Lanes.Lane(HIGH);
+        for (int each = 0; each < 20; each++) {
+            worker.submit(lane, step("ingest"));
+            worker.submit(HIGH, Urgency.AWAITED, () -> {
+                ran.add("awaited");
+                return 2_000_000;
+            });
+        }
+        simulation.runFor(100);
+        assertThat(ran.indexOf("ingest")).isEqualTo(5);
+        assertThat(ran.lastIndexOf("ingest")).isEqualTo(25);
+    }
+
+    @Test
+    void aStandbysSlicesGetNoMoreThanTheirShareHoweverLongItHasRested() {
+        simulation.runFor(1_000);
+        Lanes.Lane lane = new Lanes.Lane(HIGH);
+        for (int each = 0; each < 100; each++) {
+            worker.submit(lane, step("ingest"));
+            worker.submit(HIGH, Urgency.STANDBY, step("standby"));
+        }
+        simulation.runFor(100);
+        assertThat(Collections.frequency(ran.subList(0, 70), "standby")).isEqualTo(10);
+    }
+
+    @Test
     void aHighPriorityDoesNotPayForTheTimeOfALowOne() {
         Lanes.Lane lane = new Lanes.Lane(HIGH);
         Collections.nCopies(100, step("ingest")).forEach(step -> worker.submit(lane, step));
