@@ -122,6 +122,24 @@ class FailoverTest {
     }
 
     @Test
+    void aNodeThatLagsForPartOfEverySecondGetsTheLeadOnlyOnceItHasStopped() {
+        TestCluster cluster = new TestCluster(1).found();
+        String leader = cluster.leader();
+        String slow = FOUNDERS.get((FOUNDERS.indexOf(leader) + 1) % 3);
+        cluster.steer(FOUNDERS, leader);
+        cluster.startClient(100);
+        for (int spell = 0; spell < 90; spell++) {
+            cluster.machine(slow).stallWorker(0, 220);
+            cluster.run(333);
+            cluster.steer(FOUNDERS, spell < 15 ? leader : slow);
+            assertThat(cluster.leader()).isEqualTo(leader);
+        }
+
+        cluster.run(20_000);
+        assertThat(cluster.leader()).isEqualTo(slow);
+    }
+
+    @Test
     void nodesThatAllStallOftenLearnToWaitForEachOther() {
         TestCluster cluster = new TestCluster(1).found();
         cluster.startClient(100);

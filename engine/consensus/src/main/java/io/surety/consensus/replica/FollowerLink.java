@@ -52,6 +52,7 @@ final class FollowerLink {
     private long sentBytes;
     private long appendedMs;
 
+    private final Limp limp = new Limp();
     private final TypicalDelay answers = new TypicalDelay();
     private long toldCommitIndex;
 
@@ -122,6 +123,11 @@ final class FollowerLink {
 
     long slownessMs() {
         return pulse == null ? 0 : pulse.slownessMs();
+    }
+
+    /** Whether it would lead worse than this node does. */
+    boolean limps() {
+        return limp.shows();
     }
 
     long commitMs() {
@@ -289,6 +295,7 @@ final class FollowerLink {
     private void pulsed(Pulse received) {
         pulse = received;
         restAskedMs = received.resting() ? Long.MAX_VALUE : restAskedMs;
+        limp.add(received, seat.host().slownessMs(), seat.lagMs());
         if (received.busy()) {
             return;
         }

@@ -53,7 +53,7 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
         // A leader never removes itself. It hands over, to a cold node if it must, and its successor removes it.
         Stream.concat(
                         successors(List.of(preferredLeader), leadership)
-                                .filter(link -> link.isWarm() && !link.isDiskLow() && !limps(link)),
+                                .filter(link -> link.isWarm() && !link.isDiskLow() && !link.limps()),
                         heirs(leadership).sorted(Comparator.comparing(link -> !link.isWarm())))
                 .filter(link -> link.steadyMs() >= STEADY_TO_LEAD_MS)
                 .findFirst()
@@ -71,10 +71,6 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
 
     private boolean areWanted(List<String> nodes) {
         return nodes.size() == wanted.size() && nodes.containsAll(wanted);
-    }
-
-    private boolean limps(FollowerLink link) {
-        return link.slownessMs() > Leadership.LIMP_MS / 2 + 2 * seat.host().slownessMs();
     }
 
     /** Who could take over from a leader that is leaving the group. None if it stays. */
