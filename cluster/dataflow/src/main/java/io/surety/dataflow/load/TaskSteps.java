@@ -76,9 +76,8 @@ final class TaskSteps {
         return Math.max(highestOf(live), highestOf(loading));
     }
 
-    /** Whether the next step is one that a result may be waiting for. */
-    boolean nextIsAwaited() {
-        return !isEmpty() && nextQueue().first().urgency.compareTo(Urgency.AWAITED) <= 0;
+    boolean nextIsPrompt() {
+        return !isEmpty() && nextQueue().first().urgency == Urgency.PROMPT;
     }
 
     /** When the next step is due, by the worker's count of its shares, which stands at {@code now}. */

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * Decides what a worker loop does next. Only one turn is ever queued on the loop, so no step waits for a backlog of less
  * urgent ones. Ingest, tasks and upkeep share the time by start-time fair queueing: a step puts its kind off by its duration
  * times a price, and the kind that is due first goes next. Ingest is <em>outranked</em> while work of a higher priority
- * waits, and then has only a small share. A worker that has had time to spare first gives that to what results wait for. Any loop may submit.
+ * waits, and then has only a small share. A worker that has had time to spare gives that to tasks' prompt steps first. Any loop may submit.
  */
 final class Worker {
     // While all three have work, ingest gets 80% of the time, tasks 13% and upkeep 7%.
@@ -178,7 +178,8 @@ final class Worker {
     }
 
     private long runByShares(boolean withIngest) {
-        if (spareNanos > 0 && barriers == 0 && tasks.nextIsAwaited() && tasks.highest() >= parts.highest()) {
+        // Not for slices, which would overtake other partitions' closes: see journal/results-before-readings.md.
+        if (spareNanos > 0 && barriers == 0 && tasks.nextIsPrompt() && tasks.highest() >= parts.highest()) {
             long nanos = tasks.runNext(now, 0);
             spareNanos -= nanos;
             return nanos;

@@ -71,13 +71,13 @@ class WorkerTest {
     }
 
     @Test
-    void awaitedSlicesGoBeforeIngestForAsLongAsTheWorkerHasRested() {
+    void promptStepsGoBeforeIngestForAsLongAsTheWorkerHasRested() {
         simulation.runFor(10);
         Lanes.Lane lane = new Lanes.Lane(HIGH);
         for (int each = 0; each < 20; each++) {
             worker.submit(lane, step("ingest"));
-            worker.submit(HIGH, Urgency.AWAITED, () -> {
-                ran.add("awaited");
+            worker.submit(HIGH, Urgency.PROMPT, () -> {
+                ran.add("request");
                 return 2_000_000;
             });
         }
@@ -87,15 +87,15 @@ class WorkerTest {
     }
 
     @Test
-    void aStandbysSlicesGetNoMoreThanTheirShareHoweverLongItHasRested() {
+    void slicesGetNoMoreThanTheirShareHoweverLongItHasRested() {
         simulation.runFor(1_000);
         Lanes.Lane lane = new Lanes.Lane(HIGH);
         for (int each = 0; each < 100; each++) {
             worker.submit(lane, step("ingest"));
-            worker.submit(HIGH, Urgency.STANDBY, step("standby"));
+            worker.submit(HIGH, Urgency.AWAITED, step("slice"));
         }
         simulation.runFor(100);
-        assertThat(Collections.frequency(ran.subList(0, 70), "standby")).isEqualTo(10);
+        assertThat(Collections.frequency(ran.subList(0, 70), "slice")).isEqualTo(10);
     }
 
     @Test
