@@ -8,8 +8,15 @@ import io.surety.api.ClusterStatus;
 import io.surety.api.PastLines;
 import io.surety.api.PastQuery;
 import io.surety.api.Redundancy;
+import io.surety.protocol.HoldUp;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -171,6 +178,105 @@ class FillingVoterTest {
 
         finish(redundancy.survive());
         assertThat(historyAt(live.contact)).isEqualTo(history);
+    }
+
+    /** Disks are emptied only as far as the status allows. Long stops and cut links may come at any time. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whateverTheStatusAllowsToBeLostEveryResendIsADuplicate(long seed) {
+        Redundancy redundancy = seed % 3 == 0 ? Redundancy.TWO : Redundancy.ONE;
+        seatOne(seed, 9, redundancy);
+        List<String> history = historyAt(live.contact);
+        Set<Verdict> verdicts = new HashSet<>();
+        keepResending(live.simulation.await(cluster.gateway(live.contact).route("readings")), verdicts);
+        var random = live.simulation.random();
+        List<Integer> hosts = new ArrayList<>(whole);
+        hosts.addAll(List.of(fresh, lost));
+
+        for (int blow = 0; blow < 7; blow++) {
+            int node = hosts.get(random.nextInt(hosts.size()));
+            int other = hosts.get(random.nextInt(hosts.size()));
+            switch (random.nextInt(6)) {
+                case 0 -> {
+                    live.simulation.network().cut(addressOf(node), addressOf(other));
+                    live.run(3);
+                    cluster.machine(node).pause(5_000);
+                    live.run(4);
+                    live.simulation.network().healAll();
+                }
+                case 1 -> {
+                    stop(fresh);
+                    live.run(40);
+                }
+                case 2 -> letHistoryThrough();
+                default ->
+                    hosts.stream()
+                            .filter(this::isDown)
+                            .limit(1 + random.nextInt(2))
+                            .forEach(cluster::restart);
+            }
+            for (int looks = random.nextInt(60); looks > 0; looks--) {
+                live.simulation.runFor(200);
+                if (live.status().canLose() > 0) {
+                    stop(node);
+                    cluster.machine(node).disk().wipe();
+                    live.run(random.nextBoolean() ? 5 : 36);
+                    break;
+                }
+            }
+        }
+
+        hosts.stream().filter(this::isDown).forEach(cluster::restart);
+        finish(redundancy.survive());
+        assertThat(verdicts).containsExactly(Verdict.DUPLICATE);
+        assertThat(historyAt(live.contact)).isEqualTo(history);
+    }
+
+    private void keepResending(StreamRoute route, Set<Verdict> seen) {
+        var _ = live.resendSome(route)
+                .thenAccept(verdicts -> IntStream.range(0, verdicts.rows()).forEach(row -> seen.add(verdicts.of(row))));
+        live.simulation.schedule(150, () -> keepResending(route, seen));
+    }
+
+    @Test
+    void whileItLeadsItWaitsForASenderThatIsHeldUp() {
+        seatOne(3, 7, Redundancy.ONE);
+        live.streamField = "partitions: 1\n    retain: 1h\n    outage: {below: 0.5, lateness: 1m}";
+        live.apply(TASK);
+        live.run(20);
+        StreamRoute route = live.simulation.await(cluster.gateway(live.contact).route("readings"));
+        int leader = cluster.indexOf(partition().leader());
+        int behind = whole.get(1 - whole.indexOf(leader));
+        long slide = live.simulation.nowMs() / 1000;
+        giveNotices(route, slide);
+        live.simulation.network().cut(addressOf(leader), addressOf(behind));
+        live.run(6);
+        cluster.machine(leader).kill();
+        live.run(6);
+
+        ReadingBatch batch = new ReadingBatch(route.schema(), 1);
+        batch.longs(route.schema().timeColumn())[batch.addRow()] = slide * 1000 - 1;
+        Verdicts verdicts = live.simulation.await(cluster.gateway(live.contact).ingest(route.id(), 0, batch.encode()));
+        assertThat(verdicts.of(0)).isEqualTo(Verdict.SAVED);
+    }
+
+    private void giveNotices(StreamRoute route, long slide) {
+        var _ = cluster.gateway(live.contact).senderWaits(route.id(), 0, List.of(slide), HoldUp.UNTOLD);
+        live.simulation.schedule(250, () -> giveNotices(route, slide));
+    }
+
+    private String addressOf(int node) {
+        return cluster.machine(node).address();
+    }
+
+    private boolean isDown(int node) {
+        return !cluster.machine(node).isUp();
+    }
+
+    private void stop(int node) {
+        if (!isDown(node)) {
+            cluster.machine(node).powerLoss();
+        }
     }
 
     private void restart(int node, boolean emptied) {

@@ -11,6 +11,7 @@ import io.surety.api.Subscription;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import io.surety.reference.Reading;
 import io.surety.reference.StreamModel;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,6 +73,7 @@ final class LiveCluster {
     int plugsPerHome = 2;
 
     private final Deque<Runnable> backlog = new ArrayDeque<>();
+    private final List<Reading> saved = new ArrayList<>();
     private final StreamModel model = new StreamModel(3_000);
     private final Set<ClusterStatus.Decision> decisions = new LinkedHashSet<>();
     private List<ClusterStatus.StreamStatus> streams = List.of();
@@ -315,6 +318,17 @@ final class LiveCluster {
         simulation.schedule(1_000, () -> sendEverySecond(route));
     }
 
+    /** Sends again some of the readings that a stream of one partition has saved, of any age. */
+    CompletableFuture<Verdicts> resendSome(StreamRoute route) {
+        List<Reading> some = simulation
+                .random()
+                .ints(20, 0, saved.size())
+                .mapToObj(saved::get)
+                .toList();
+        return cluster.gateway(contact)
+                .ingest(route.id(), 0, batchOf(route, some).encode());
+    }
+
     private static ReadingBatch batchOf(StreamRoute route, List<Reading> readings) {
         ReadingBatch batch = new ReadingBatch(route.schema(), readings.size());
         for (Reading reading : readings) {
@@ -343,6 +357,7 @@ final class LiveCluster {
                             refused++;
                         } else {
                             model.save(readings.get(row));
+                            saved.add(readings.get(row));
                         }
                     }
                 }));

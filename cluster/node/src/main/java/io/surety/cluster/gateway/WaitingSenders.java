@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells partitions which seconds have readings that are held up on their way, so that a stream with {@code outage} waits
- * for them. All replicas hear it, since an overload is when leaders change. Used on the main loop.
+ * for them. Every copy hears it, even one that is filling, since an overload is when leaders change. Used on the main loop.
  */
 final class WaitingSenders {
     private static final long ROUND_MS = 250;
@@ -245,7 +245,7 @@ final class WaitingSenders {
         for (PartitionEntry partition : stream.partitions()) {
             if (partition.keys().overlaps(keys)) {
                 Notice notice = noticeFor.apply(FeedId.blocks(stream.id(), partition.number()));
-                for (String node : partition.placement().replicas()) {
+                for (String node : partition.placement().hosts()) {
                     unsent.computeIfAbsent(node, _ -> new ArrayList<>()).add(notice);
                 }
             }
