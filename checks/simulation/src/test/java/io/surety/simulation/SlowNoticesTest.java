@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream has had no reading yet, so only its sender's notices can keep a second open. Its lateness is 3 s. */
 class SlowNoticesTest {
@@ -35,6 +37,26 @@ class SlowNoticesTest {
         IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).stallMain(800));
         giveNotice();
         runUntil(dueMs + 1_500);
+
+        assertThat(send()).isEqualTo(Verdict.SAVED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aNodeThatIsCutOffTakesNoticesSinceItMayLeadNext(int left) {
+        // An empty second would wait for a new leader's senders anyway.
+        for (long second = slide - 3; second <= slide + 5; second++) {
+            assertThat(send(second, 2)).isEqualTo(Verdict.SAVED);
+        }
+        runUntil(dueMs - 3_000);
+        IntStream.range(0, 3)
+                .filter(node -> node != left)
+                .forEach(node -> live.cluster.machine(node).pause(5_000));
+        for (long atMs = dueMs - 2_520; atMs < dueMs + 3_000; atMs += 250) {
+            runUntil(atMs);
+            var _ = live.cluster.gateway(left).senderWaits(route.id(), 0, List.of(slide), HoldUp.begun(7));
+        }
+        runUntil(dueMs + 3_500);
 
         assertThat(send()).isEqualTo(Verdict.SAVED);
     }

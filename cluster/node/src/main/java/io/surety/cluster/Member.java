@@ -39,6 +39,7 @@ import io.surety.mesh.Links;
 import io.surety.mesh.Messenger;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
+import io.surety.protocol.HoldUp;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Replanner;
 import java.util.ArrayList;
@@ -164,11 +165,20 @@ final class Member {
     /** Refuses unless this node may save and serve. */
     ClientRequests requests() {
         services.links().peers().requireMajority();
+        return joinedRequests();
+    }
+
+    private ClientRequests joinedRequests() {
         String obstacle = services.control().waitingFor();
         if (obstacle != null) {
             throw SuretyException.unavailable("node " + address.id() + " is " + obstacle);
         }
         return requests;
+    }
+
+    /** Taken even while this node is cut off, since it may lead, and close seconds, as soon as the others are back. */
+    CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides, HoldUp holdUp) {
+        return joinedRequests().senderWaits(streamId, partition, slides, holdUp);
     }
 
     /** Refuses as {@link #requests} does. */

@@ -238,7 +238,7 @@ public final class Node implements Gateway {
 
     @Override
     public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides, HoldUp holdUp) {
-        return serve(requests -> requests.senderWaits(streamId, partition, slides, holdUp));
+        return Async.call(loop, () -> member().senderWaits(streamId, partition, slides, holdUp));
     }
 
     @Override
