@@ -4,7 +4,7 @@
 
 ## The problem
 
-At [8 million plugs on six nodes](where-the-time-goes.md), one had 41% of its CPU stolen. It gave up the lead as slow three times in 105 s, and each time was invited back. Every result waits for every partition's close.
+At [8 million plugs on six nodes](where-the-time-goes.md), one had 41% of its CPU stolen. It gave up the lead as slow four times in 103 s, since it was invited back in between. Every result waits for every partition's close.
 
 | a partition's close, median ms | led by that node | by the others |
 | --- | --- | --- |

@@ -109,7 +109,7 @@ A later build, in which a writer ends its hold on a second once it has passed it
 | the controller is killed, and restarts 3 s later | 400, 3,413 |
 | a zone is away for 20 s | 9,290, 18,632 |
 
-The spells of 20 s with no fault were gone. But the nodes are 72 to 90% busy, so there is little to catch up with, and one event's tail runs into the next. Four nodes cannot carry this fleet, so neither can six that must survive a zone.
+The spells of 20 s with no fault were gone. But the nodes are 72 to 90% busy, so there is little to catch up with, and one event's tail runs into the next.
 New and deleted tasks, a rolling upgrade and a zone away for ten minutes were not run.
 
 ## The second table
@@ -146,6 +146,6 @@ Over the four timed minutes a reading cost 956 ns, and a send took 96 ms at the 
 
 ## What stands in the way
 
-1. **CPU for a reading.** It must halve for 20 million to run at all here, and halve again to leave room for a zone's loss. Less than half of a node's CPU is its workers'.
+1. **CPU for a reading.** It must halve for 20 million to run at all here, and halve again to leave room to catch up after a fault. Less than half of a node's CPU is its workers'.
 2. **Slow machines lead.** In both tables the node with the most stolen or dearest CPU was last most often.
 3. **The measuring.** A fifth of each machine goes to tunnels that a real network lacks, and the log of milestones takes a few percent more.
