@@ -43,22 +43,35 @@ class SlowNoticesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void aNodeThatIsCutOffTakesNoticesSinceItMayLeadNext(int left) {
-        // An empty second would wait for a new leader's senders anyway.
-        for (long second = slide - 3; second <= slide + 5; second++) {
-            assertThat(send(second, 2)).isEqualTo(Verdict.SAVED);
-        }
-        runUntil(dueMs - 3_000);
-        IntStream.range(0, 3)
-                .filter(node -> node != left)
-                .forEach(node -> live.cluster.machine(node).pause(5_000));
-        for (long atMs = dueMs - 2_520; atMs < dueMs + 3_000; atMs += 250) {
-            runUntil(atMs);
-            var _ = live.cluster.gateway(left).senderWaits(route.id(), 0, List.of(slide), HoldUp.begun(7));
-        }
+    void aNoticeThatComesJustAfterTheMajorityIsBackIsInTime(int left) {
+        pauseOthersUntil(dueMs + 2_000, left);
+        runUntil(dueMs + 2_230);
+        var _ = live.cluster.gateway(left).senderWaits(route.id(), 0, List.of(slide), HoldUp.begun(7));
         runUntil(dueMs + 3_500);
 
         assertThat(send()).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    void aNodeThatIsCutOffTakesNoticesSinceItMayLeadNext() {
+        int leader = live.cluster.indexOf(live.partitions().getFirst().leader());
+        pauseOthersUntil(dueMs + 2_000, leader);
+        runUntil(dueMs + 1_900);
+        var _ = live.cluster.gateway(leader).senderWaits(route.id(), 0, List.of(slide), HoldUp.begun(7));
+        runUntil(dueMs + 3_500);
+
+        assertThat(send()).isEqualTo(Verdict.SAVED);
+    }
+
+    /** The seconds get a reading first, since an empty one waits for a new leader's senders anyway. */
+    private void pauseOthersUntil(long endMs, int left) {
+        for (long second = slide - 3; second <= slide + 5; second++) {
+            assertThat(send(second, 2)).isEqualTo(Verdict.SAVED);
+        }
+        runUntil(endMs - 5_000);
+        IntStream.range(0, 3)
+                .filter(node -> node != left)
+                .forEach(node -> live.cluster.machine(node).pause(5_000));
     }
 
     @Test

@@ -87,6 +87,7 @@ public final class Peers {
     private boolean[] answeringByNumber = {};
     private volatile Set<String> answering = Set.of();
     private volatile long leaseEndMs = Hearsay.NEVER;
+    private volatile long lapsedAtMs = Hearsay.NEVER;
     private long nearestRoundTripMs;
     private int pingsWithoutMajority = GRACE_PINGS;
 
@@ -173,6 +174,11 @@ public final class Peers {
     /** Whether this node was lately in touch with a majority of all nodes. Safe on any loop. */
     public boolean hasMajority() {
         return platform.clock().monotonicMs() < leaseEndMs;
+    }
+
+    /** Whether it has been without a majority in the last so many milliseconds, even if nobody asked then. Safe on any loop. */
+    public boolean lackedMajorityWithin(long ms) {
+        return !hasMajority() || platform.clock().monotonicMs() < lapsedAtMs + ms;
     }
 
     /** Whether it has read a majority's answers as lately as a healthy node has. If not, other messages may lie unread too. Safe on any loop. */
@@ -406,6 +412,9 @@ public final class Peers {
     }
 
     private void review(long nowMs) {
+        if (nowMs >= leaseEndMs) {
+            lapsedAtMs = nowMs;
+        }
         // The candidates are a sample of the cluster. If most are out of reach, hearing of them is not enough.
         leaseEndMs = 2 * shunning(nowMs) > candidates.size()
                 ? Hearsay.NEVER

@@ -51,7 +51,7 @@ public final class AwaitedSlides {
     public static final long NOTICE_LASTS_MS = 2_000;
 
     /** Time for the other nodes, which may have been stuck too, to send their next round of notices. */
-    private static final long UNREAD_LASTS_MS = 600;
+    static final long UNREAD_LASTS_MS = 600;
 
     /** Further ones count as {@link HoldUp#UNTOLD}. */
     public static final int MOST_HOLD_UPS = 4_096;

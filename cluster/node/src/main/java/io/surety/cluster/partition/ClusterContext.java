@@ -156,7 +156,8 @@ final class ClusterContext implements PartitionContext {
         if (!links.peers().isListening()) {
             awaited.noteUnread(slide);
         }
-        return awaited.mayBeUnread(slide);
+        // One that was paused too, or did not lead, had no chance to note that.
+        return awaited.mayBeUnread(slide) || links.peers().lackedMajorityWithin(AwaitedSlides.UNREAD_LASTS_MS);
     }
 
     @Override
