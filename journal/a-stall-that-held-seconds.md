@@ -16,11 +16,16 @@ At 4 million plugs of `wild`, the worst delay through faults was either under 20
 
 A notice now belongs to one spell of one writer, which says how far it has got. A second is let go once every reading that the writer was offered up to 0.5 s before the second was due has its verdict. So a stall of D costs D - 0.5 s, where it cost 2 s or more. Readings offered in that last half second had no notice before either, unless an older one happened to be stuck.
 
-Three things keep every backlog that was saved before:
+Four things keep the backlogs that were saved before:
 
-- **A program that waits for each verdict** offers its backlog late, though the writer never made it wait for room. So the writer has got no further than the newest second that it has been offered.
+- **A program that waits for a verdict** offers its backlog late, though the writer never made it wait for room. So if one of its threads has offered nothing for 0.4 s while a send was unanswered, the writer claims no progress for the rest of that spell.
+- **One that limits its sends in flight** may never be silent, and still fall behind. So the writer has got no further than the newest reading that it has been offered, leaving out those from the future.
 - **Such a program has yet to name its later seconds.** A second that is let go therefore passes what is left of its wait to the next.
 - **A second that was short** takes a backlog that is offered long after it was due. It ignores the writer's progress, and goes by the notices as before.
+
+**The first version lost backlogs.** It went by the newest second alone. A tester paused two of three nodes for 7 s, six times, under a small gateway that waits for each verdict. Of its 435 readings, the client of 0.3.1 lost none in any case. The new one lost 25 after one row from the year 2100, 5 beside a device that was 9 s ahead, 12 beside a second thread that sent live, and 127 with a lateness of 0.5 s. Hence the rule about silent threads, and a margin of at most a tenth of the lateness.
+
+What still cannot be seen is one thread that serves two sources, and holds one back until it has its verdicts. That source's late offers look like stragglers.
 
 A lost word of progress costs only the old wait. A node's own notices carry the spell of their batch, so that the writer's word ends them too. Since notices of different writers no longer merge, a node sends all that it has for a peer in one call.
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * client's loop.
  */
 final class Notices {
-    /** Readings are held up once they have waited so long. That keeps their second open, if it is not yet due by then. */
+    /** Readings are held up once they have waited so long. */
     static final long HELD_UP_NS = Duration.ofMillis(500).toNanos();
 
     static final long INTERVAL_NS = Duration.ofMillis(250).toNanos();
@@ -40,6 +40,9 @@ final class Notices {
     private long toldAtNs;
     private long toldSecond = Long.MIN_VALUE;
     private int turn;
+
+    /** Whether it has been unknown, at some time in this spell, how far behind the program is. */
+    private boolean programMayLag;
 
     Notices(long streamId, Outbox outbox, Horizon horizon, Nodes nodes) {
         this.streamId = streamId;
@@ -83,7 +86,8 @@ final class Notices {
             tellAll(HoldUp.ended(id));
             partitions.clear();
             id = drawId();
-        } else if (second > toldSecond) {
+            programMayLag = false;
+        } else if (second > toldSecond && passedMs != Long.MIN_VALUE) {
             toldSecond = second;
             tellAll(new HoldUp(id, passedMs));
         }
@@ -97,10 +101,14 @@ final class Notices {
         }
     }
 
+    /** What is offered just before its second is due gets no wait, as it would get no notice in time if it were alone. */
     private long passedMs() {
+        programMayLag |= outbox.programMayBeWaiting();
         Position oldest = outbox.oldestUnanswered();
         long reachedMs = Math.min(horizon.clockMsAt(oldest.offeredNs()), oldest.newestMs());
-        return reachedMs == Long.MIN_VALUE ? reachedMs : reachedMs + HELD_UP_NS / 1_000_000;
+        return programMayLag || reachedMs == Long.MIN_VALUE
+                ? Long.MIN_VALUE
+                : reachedMs + Math.min(HELD_UP_NS / 1_000_000, latenessMs / 10);
     }
 
     private static long drawId() {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -61,12 +62,14 @@ final class Outbox {
     private final SendRoom room;
     private final SenderLag lag = new SenderLag(System.nanoTime());
 
+    private final Offerers offerers = new Offerers();
+
     /** The sends that are waiting for room. */
     private final List<ReadingBatch> heldBack = new ArrayList<>();
     /** By partition number. */
     private final Map<Integer, Backlog> unsent = new HashMap<>();
 
-    private final Set<Outgoing> unanswered = new LinkedHashSet<>();
+    private final SequencedSet<Outgoing> unanswered = new LinkedHashSet<>();
     /** Those of them that no flush waits for. */
     private final Set<MergedBatch> unawaited = new LinkedHashSet<>();
     /** The partitions that have had a batch queued or hurried since the dispatcher last asked. */
@@ -135,17 +138,29 @@ final class Outbox {
         return unanswered.stream().map(batch -> batch.position).reduce(position(), Position::earliest);
     }
 
+    /** Whether some thread of the program may have stopped to wait for a verdict. */
+    synchronized boolean programMayBeWaiting() {
+        forgetAnsweredOfferers();
+        return offerers.anyMayBeWaiting(System.nanoTime());
+    }
+
+    private void forgetAnsweredOfferers() {
+        offerers.answeredBefore(unanswered.isEmpty() ? System.nanoTime() + 1 : unanswered.getFirst().openedNs);
+    }
+
     private Position position() {
         long nowNs = System.nanoTime();
         return new Position(nowNs - lag.ns(nowNs), newestMs);
     }
 
-    /** By three rows, since one may come from a device whose clock is ahead. */
+    /** By three rows, and never by a second that is yet to come, since a device's clock may be ahead. */
     private void noteReached(ReadingBatch batch) {
         if (batch.size() > 0) {
             long[] timesMs = batch.longs(schema.timeColumn());
             long timeMs = Math.min(Math.min(timesMs[0], timesMs[batch.size() / 2]), timesMs[batch.size() - 1]);
-            newestMs = Math.max(newestMs, StreamSchema.slideOf(timeMs) * 1000);
+            if (StreamSchema.slideOf(timeMs) <= StreamSchema.slideOf(System.currentTimeMillis())) {
+                newestMs = Math.max(newestMs, timeMs);
+            }
         }
     }
 
@@ -201,6 +216,7 @@ final class Outbox {
             Layout seen,
             RowsByRange presorted,
             Runnable wakeDispatcher) {
+        offerers.began();
         awaitRoom(batch);
         noteReached(batch);
         // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
@@ -230,6 +246,8 @@ final class Outbox {
             }
             index += count;
         }
+        offerers.offered(System.nanoTime());
+        forgetAnsweredOfferers();
         if (batch.size() >= PROMPT_ROWS) {
             wakeDispatcher.run();
         }

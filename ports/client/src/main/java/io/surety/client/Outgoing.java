@@ -12,6 +12,8 @@ final class Outgoing extends MergedBatch {
     /** Of its first send. */
     final Position position;
 
+    final long openedNs = System.nanoTime();
+
     private final int expectedRows;
     private @Nullable KeyHandle[] handles = {};
 

@@ -4,7 +4,7 @@ package io.surety.client;
  * Where a program stood when it offered some readings.
  *
  * @param offeredNs when it would have offered them, had it never waited for room
- * @param newestMs the end of the newest second that it had reached. One that waits for each verdict shows its lag only by this.
+ * @param newestMs the newest reading's time. A program that limits its sends in flight shows its lag only by this.
  */
 record Position(long offeredNs, long newestMs) {
     Position earliest(Position other) {

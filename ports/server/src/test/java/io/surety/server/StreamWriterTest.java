@@ -238,29 +238,59 @@ class StreamWriterTest {
 
     @Test
     void hasCaughtUpOnlyOnceItsProgramHasReachedThePresent() throws Exception {
-        open(ClientOptions.DEFAULTS);
-        cluster.gateways.forEach(gateway -> gateway.horizonMs = 20_000);
-        StreamWriter writer = client.writer("readings");
+        StreamWriter writer = openAtTenSeconds();
+        var _ = writer.send(readingAt(4_000_000_000_000L));
+        pushBackOnce();
+        writer.send(readingAt(4_500)).join();
+        Thread.sleep(1_000);
+        assertThat(holdUps()).allMatch(told -> told.passedMs() <= 5_000);
+
+        writer.send(readingAt(15_000)).join();
+        for (int looks = 0;
+                looks < 2_000 && holdUps().stream().noneMatch(told -> told.passedMs() == Long.MAX_VALUE);
+                looks++) {
+            Thread.sleep(10);
+        }
+        assertThat(holdUps()).anyMatch(told -> told.passedMs() == Long.MAX_VALUE);
+    }
+
+    @Test
+    void claimsNoProgressIfOneOfItsThreadsWaitsForAVerdict() throws Exception {
+        StreamWriter writer = openAtTenSeconds();
         CompletableFuture<Void> gate = new CompletableFuture<>();
         cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> gate);
-        ReadingBatch batch = readings(1, 1);
-        batch.longs(0)[0] = 4_500;
-        CompletableFuture<Verdicts> answer = writer.send(batch);
-        while (holdUps().isEmpty()) {
+        Thread waiting = Thread.ofPlatform()
+                .daemon()
+                .start(() -> writer.send(readingAt(4_500)).join());
+        while (holdUps().size() < 6) {
+            var _ = writer.send(readingAt(15_000));
             Thread.sleep(10);
         }
+        List<HoldUp> before = holdUps();
         gate.complete(null);
-        answer.join();
+        waiting.join();
         Thread.sleep(1_000);
-        assertThat(holdUps()).allMatch(told -> told.passedMs() <= 5_500);
 
-        batch.longs(0)[0] = 15_000;
-        writer.send(batch).join();
-        HoldUp ended = HoldUp.ended(holdUps().getFirst().id());
-        for (int looks = 0; looks < 800 && !holdUps().contains(ended); looks++) {
-            Thread.sleep(10);
-        }
-        assertThat(holdUps()).contains(ended);
+        assertThat(holdUps()).filteredOn(told -> !before.contains(told)).allMatch(told -> told.passedMs() < 0);
+    }
+
+    private StreamWriter openAtTenSeconds() throws IOException {
+        open(ClientOptions.DEFAULTS);
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = 20_000);
+        return client.writer("readings");
+    }
+
+    private void pushBackOnce() {
+        AtomicInteger batches = new AtomicInteger();
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> batches.getAndIncrement() == 0
+                ? CompletableFuture.failedFuture(new SuretyException(ErrorCode.OVERLOADED, "busy"))
+                : CompletableFuture.completedFuture(null));
+    }
+
+    private static ReadingBatch readingAt(long timeMs) {
+        ReadingBatch batch = readings(1, 1);
+        batch.longs(0)[0] = timeMs;
+        return batch;
     }
 
     private List<HoldUp> holdUps() {
