@@ -11,3 +11,9 @@
 **Fix.** The note lasts while the node holds an order that has yet to be carried out.
 
 **Tests.** The seed, and `DecisionsReadTest`.
+
+## It can still happen
+
+Seed 480 at `89955922` halted a node that was cut off while a removal was planned, and so took no note. It then read one slide of the next controller's globals before it had that controller's state. Nothing was lost, and the node can be started again at once.
+
+A third special case would not end this, since the node lacks a fact: which history a decision came from. The cure is for a control replica to send its last resumption's number with each decision that it serves, and for relays to pass that on. The note at a planned removal could then go. That is not built, since decisions are read by the call that serves every feed.
