@@ -38,6 +38,9 @@ The changes were not timed one by one.
 In each run only one result was over 320 ms, and it came about when the deletions began. In the one run whose log shows it, that commit was decoded for 150 ms, just as the second closed. The results before it took up to 240 ms, probably because the new tasks now fit, and so had become the running ones' equals.
 Hence the commit clear of the close. Only the simulation has shown that it does so. It makes a large `apply` or deletion up to 0.6 s slower.
 
+**With no cores to spare it is still far off.** Three untrained nodes and the sender shared four cores of a busy machine, with 100,000 plugs and every change. Applying cost 1,728 ms and deleting 700, and the deletions took 14 s.
+With one core each, and before the last change, it was 2,129 and 2,691 ms, where the old build had given 1,924 and 680 with 150,000 plugs. These are single runs, and the machine's load differed between them.
+
 ## What is left
 
 - Leaders still change while both cores are full, though no step of a main loop is among the slowest any more.
