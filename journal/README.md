@@ -21,6 +21,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Numbered batches](numbered-batches.md)
 - [Judging by bitmap, and sealing ahead](dense-seconds.md)
 - [CSV of plain numbers](csv-of-plain-numbers.md)
+- [One round for each node](one-round-a-node.md)
+- [Should results go before readings?](results-before-readings.md)
 
 ### Outages
 
@@ -36,6 +38,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A hold that ran out refused backlog that was 3 s old](a-hold-that-runs-out.md)
 - [Any open second may spill](any-second-spills.md)
 - [Answers in an outage](answers-in-an-outage.md)
+- [A stall of half a second made results 2 to 20 s late](a-stall-that-held-seconds.md)
 
 ### Storage
 
@@ -82,6 +85,9 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Shuffling partial aggregates](shuffling-partial-aggregates.md)
 - [The grid example, cold and through faults](a-cold-grid.md)
 - [A late reader waited 1.3 s for a replica that was further behind](late-readers.md)
+- [Revisions are successive tasks under one name](revisions.md)
+- [Local days and months are built from parts](local-days-and-months.md)
+- [What 200 new tasks cost the running ones](many-tasks-at-once.md)
 
 ### Replication and faults
 
@@ -97,6 +103,9 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Who votes while a replica moves](votes-in-a-move.md)
 - [Acting only on a catalog that is current](catalog-lease.md)
 - [From a close to its result, on three small nodes](the-close-traced.md)
+- [Levels](levels.md)
+- [Rows that differ](rows-that-differ.md)
+- [Slow machines and the lead](slow-machines-and-the-lead.md)
 
 ### Backups and removals
 
@@ -138,6 +147,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The national fleet on thirty machines](the-national-fleet.md)
 - [Losing two of thirty nodes](scattered-replicas.md)
 - [Skew, a full day and five hundred nodes](the-last-large-runs.md)
+- [Copying history at the hardware's speed](rebuilding-fast.md)
+- [A new copy votes before it is whole](voting-before-filling.md)
 
 ### Interfaces
 
@@ -188,6 +199,9 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [What the fixes cost, and how they were checked](what-the-fixes-cost.md)
 - [The dataflow redesign, which is not in the product](the-redesign.md)
 - [Runs up to `7152a46`](past-runs.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Where a reading's time goes, and what that led to](where-a-reading-goes.md)
+- [Two hundred nodes, from their first result](two-hundred-nodes.md)
 
 ## Tests and documents
 
@@ -220,6 +234,9 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A shorter manual](a-shorter-manual.md)
 - [A flaky test, and looking for others](a-flaky-test.md)
 - [The folders of `ingest` and `control`](folders-of-ingest-and-control.md)
+- [Samples of every format](samples-of-every-format.md)
+- [An upgrade to a patched build](an-upgrade-to-a-patched-build.md)
+- [Notices that nobody heard, and a test of three new mechanisms](notices-that-nobody-heard.md)
 
 ## Bugs and their causes
 
@@ -410,6 +427,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A task that fitted again stayed on its fallback](stuck-on-the-fallback.md)
 - [`apply` accepted more partitions than the cores could keep up](too-many-partitions.md)
 - [One stream's waiting bodies got another's readings refused](waiting-bodies.md)
+- [A lower priority kept a replica that a higher one had given up](a-lower-priority-that-stood-in.md)
 
 ### The heap
 

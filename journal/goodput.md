@@ -92,3 +92,9 @@ At 60 million/s the nodes used only three quarters of their cores, so the sender
 With `outage` nothing is refused, and the sender just falls behind. Three cold nodes on one shared core were offered 8 million/s. They saved 0.2 to 2 million in every 5 s of the next 80, more as they warmed, and refused none.
 
 Admission was not charged for a reading's close. Sealing already runs in the queue whose wait decides a 429, and to refuse readings for the sake of tasks would turn a delay into a loss.
+
+## Under `outage`
+
+One run at `9ce18279`, on a machine with three times more work than cores. Three cold, untrained nodes shared one core, with Voltline's three exact tasks. Results were not checked.
+
+They were offered 0.2 million a second, and **saved almost nothing for 20 s**, and then caught up. Offered 2 million for 20 s, they saved 0.3 to 1.5 million in each five seconds, rising as they warmed. The sender fell 22 s behind, and was back at the present 35 s after its load would have fallen. No reading was refused. Capacity was not measured apart, so this says only that saving went on and that it recovered unaided. HTTP and MQTT were not run.
