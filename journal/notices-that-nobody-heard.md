@@ -14,24 +14,24 @@ The aim was the new client. **The wrong guess** was that the client of 0.3.1 wou
 | A node with no majority refused notices, and was elected again as the others woke. | It takes them. | 2 of 84 |
 | The 600 ms wait for unread notices began only if a leader looked while its node was out of touch. One that had stepped down never looked, and one that was paused may look too late. | The node itself remembers when it last lacked a majority. | 0 of 72 |
 
-The last row alone is too few trials to tell from the second. `SlowNoticesTest` has a case for each. Only a node that has lacked a majority for 1.2 s pays the new wait.
+A later run added 72 trials with no loss, which is still few beside the second row. `SlowNoticesTest` has a case for each. Only a node that has lacked a majority for 1.2 s pays the new wait.
 
 A third cause was found by reading. Notices went to a partition's replicas, and a filling voter is none. When it led for a moment it closed every awaited second. Now every host hears them.
 
-## Open: a writer can overstate its progress
+## A writer overstated its progress
 
-The same runs, after the first fix. The program waits for each verdict, and sends one reading at a time. These are its `late` readings of 435, beside those of the cause above.
+The same runs, after the first fix. The program waits for each verdict, and sends one reading at a time. These are its `late` readings of 435, leaving out those of the causes above.
 
-| the program | new client | client of 0.3.1 |
-| --- | --- | --- |
-| nothing odd | 0 | 0 |
-| once sent a reading of the year 2100, which was refused | 25 | 0 |
-| one device of four is 9 s ahead | 5 | 0 |
-| a second thread sends new readings through the same writer | 12 | 0 |
-| the lateness is 500 ms | 127 | 0 |
+| the program | first version | client of 0.3.1 | once mended |
+| --- | --- | --- | --- |
+| nothing odd | 0 | 0 | 0 |
+| once sent a reading of the year 2100, which was refused | 25 | 0 | 0 |
+| one device of four is 9 s ahead | 5 | 0 | 0 |
+| a second thread sends new readings through the same writer | 12 | 0 | 0 |
+| the lateness is 500 ms | 127 | 0 | 0 |
 
-The writer takes the end of the newest second that it was ever offered for how far its program has got. Three rows of a send guard against a wrong clock only if they come from different devices.
-A median of the last sends would mend the two wrong clocks alone. To claim no progress in a spell during which the program offered nothing would mend all but the shared writer, and cost a program that sends in bursts the old wait. Neither was built.
+The writer took the end of the newest second that it was ever offered for how far its program had got. Three rows of a send guard against a wrong clock only if they come from different devices.
+It now [claims no progress while a thread may be waiting](a-stall-that-held-seconds.md). The last column is one run of that, in which neither client lost a reading in 72 trials. What it adds to results' delay for a sender of bursts was not measured.
 
 ## What held
 
