@@ -9,6 +9,7 @@ import io.surety.cluster.services.PartitionCalls;
 import io.surety.cluster.services.PartitionHeap;
 import io.surety.cluster.services.RefusalCalls;
 import io.surety.consensus.GroupSpec;
+import io.surety.consensus.GroupStatus;
 import io.surety.consensus.MachineHeap;
 import io.surety.control.PartitionOrders;
 import io.surety.control.catalog.ControlState;
@@ -25,6 +26,7 @@ import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Weight;
 import io.surety.dataflow.load.Work;
+import io.surety.dataflow.load.YieldingLoop;
 import io.surety.ingest.Extract;
 import io.surety.ingest.PartitionListener;
 import io.surety.ingest.hold.EarlySlide;
@@ -98,6 +100,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
         this.arrival = new Arrival(links, services.partitionHeap(), account, loop, groupName, entry);
+        boolean standsBy = !group.brandNew() && entry.placement().replicas().indexOf(links.self()) > 0;
+        YieldingLoop replay = standsBy ? new YieldingLoop(loop) : null;
         this.partition = new Partition(
                 links.platform(),
                 loop,
@@ -106,7 +110,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
                 blocks::log,
                 spills,
                 this,
-                machine -> links.consensus().open(group, machine, loop));
+                machine -> links.consensus().open(group, machine, replay == null ? loop : replay));
+        if (replay != null) {
+            replay.yieldUntil(this::isDoneYielding);
+        }
         this.counter = new BlockCounter(partition, blocks, links.platform().heap(), services.guards());
         this.operators = new PartitionOperators(
                 services,
@@ -151,6 +158,16 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         office.serve(PartitionCalls.ROLL, partition::answer);
         office.serve(PastCalls.CLOSED, _ -> CompletableFuture.completedFuture(PastPages.closed(partition)));
         office.serve(PartitionOrders.SYNC, this::sync);
+    }
+
+    /** Under a warm leader nothing waits for this node, so the order of its work does not matter. */
+    private boolean isDoneYielding() {
+        GroupStatus status = partition.group().status();
+        String leader = status.leader();
+        return leader != null
+                && (status.waitingFor() == null
+                        || leader.equals(services.links().self())
+                        || !services.control().state().attendance().cold().contains(leader));
     }
 
     private CompletableFuture<Long> sync(long version) {
