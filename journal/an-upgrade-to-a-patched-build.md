@@ -4,7 +4,7 @@
 
 No later release exists, so nothing could show that one can roll from this. `checks/upgrade/next.patch` makes one. From level 2 it wraps each partition entry in a new version, joins by a new call, and adds a field to the map.
 
-Each hunk replaces one line and has no context, so only a change to one of those nine lines breaks it. An ordinary diff has pure insertions, which with no context land at a line number, wherever the code has moved.
+Each hunk replaces one line and has no context, so only a change to one of those ten lines breaks it. An ordinary diff has pure insertions, which with no context land at a line number, wherever the code has moved.
 
 `checks/upgrade/run` uses `bench events`, since that counts on-time refusals and late results. The audit's sender is late on purpose.
 
