@@ -40,7 +40,7 @@ Both had 4,000 plugs, on three cores of a machine with about three times as much
 - In the first, two results were late, by up to 0.6 s, while a JVM started.
 - In the second (seed 904873784), 288 were late by up to 24 s, since `outage` held seconds again and again. A partition had about 430 readings a second, so 5% is within chance, and holds of tiny fleets that churn are a known issue. That is the likely cause, but it was not shown by a run with no upgrade.
 
-So the script has 40,000 plugs. It then passed on those three cores too, with 983 ms at worst: its check of the ceiling needs cores of its own. The kill after the finalize was left out of the runs above to save time, and is back in the script.
+So the script has 40,000 plugs. It then passed on those three cores too, with 983 ms at worst: its check of the ceiling needs cores of its own. The kill after the finalize was left out of the runs above to save time, and is back in the script, which has passed with it.
 
 ## Controls
 
