@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from audit.checks.evidence import Evidence, Result
 from audit.checks.truth import median
 from audit.job import BULK, SWARM_TASKS, TASKS
-from audit.record import Generated, Span
+from audit.record import Fault, Generated, Span
 
 
 def acknowledged_readings_count_once(evidence: Evidence) -> Iterator[str]:
@@ -82,9 +82,11 @@ def exact_results_are_true(evidence: Evidence) -> Iterator[str]:
 def same_result_everywhere(evidence: Evidence) -> Iterator[str]:
     """On every node, for `rows=all` and `rows=changes`, and when read again after faults."""
     first: dict[tuple[str, int], Result] = {}
+    # Earlier releases have only the first revision, and do not name it.
+    implied = {"revision": 1} if any(fault.kind.startswith("upgrade") for fault in evidence.all(Fault)) else {}
     for result in evidence.results:
         earlier = first.setdefault((result.task.name, result.slide), result)
-        if earlier.header != result.header:
+        if implied | earlier.header != implied | result.header:
             yield f"{earlier} was {earlier.header}, but {result} is {result.header}"
         elif wrong := (earlier.rows or frozenset()) ^ (result.rows or frozenset()):
             yield f"{earlier} and {result} differ in {len(wrong)} rows, such as {sorted(wrong, key=str)[:4]}"
