@@ -106,6 +106,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Levels](levels.md)
 - [Rows that differ](rows-that-differ.md)
 - [Slow machines and the lead](slow-machines-and-the-lead.md)
+- [A cluster that is short of CPU gets slower](starved-clusters.md)
+- [Restarting every node](restarting-every-node.md)
 
 ### Backups and removals
 
@@ -149,6 +151,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Skew, a full day and five hundred nodes](the-last-large-runs.md)
 - [Copying history at the hardware's speed](rebuilding-fast.md)
 - [A new copy votes before it is whole](voting-before-filling.md)
+- [What the control plane does at a thousand nodes](control-at-a-thousand.md)
 
 ### Interfaces
 
@@ -178,6 +181,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Each webhook delivery has its own connection](webhook-one-connection-each.md)
 - [A load acts on what it knows](what-a-load-assumes.md)
 - [Counts of refusals go to a neighbour](refusals-on-two-disks.md)
+- [Unhurried devices, and room at the warm nodes](unhurried-devices.md)
 
 ## Measurements
 
