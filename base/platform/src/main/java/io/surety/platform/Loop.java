@@ -53,8 +53,7 @@ public interface Loop extends Executor {
     @SuppressWarnings("FutureReturnValueIgnored") // The callback only hands over to the loop.
     default <T extends @Nullable Object> void when(
             CompletableFuture<T> future, Consumer<? super T> onValue, Consumer<Throwable> onFailure) {
-        // Unlike whenComplete, this makes no stack trace for a failure. Those were a quarter of an overloaded loop's
-        // work.
+        // whenComplete would make a stack trace for each failure: a quarter of an overloaded loop's work.
         future.handle((value, failure) -> {
             execute(() -> {
                 if (failure == null) {

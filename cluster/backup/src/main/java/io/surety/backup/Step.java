@@ -10,7 +10,7 @@ import io.surety.protocol.bytes.MalformedBytesException;
 
 /** One kind of request from the backup or restore command to a node, and its reply. Each may be repeated. */
 public record Step<Q, A>(String name, Codec<Q> request, Codec<A> reply) {
-    /** The command reads and writes the control state and the nodes' files, so this rose with those formats. From 3 on, the map's level tells them apart. */
+    /** Of the steps themselves. The formats of the control state and the nodes' files go by the map's level. */
     public static final int VERSION = 3;
 
     /** Checksums that are made on arrival would vouch for whatever the network had damaged. */

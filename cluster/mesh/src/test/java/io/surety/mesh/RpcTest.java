@@ -84,8 +84,10 @@ class RpcTest {
         var badReply = caller.call("n1", new Method<>("zeros", Network.Lane.BULK, Codec.LONG, Codec.DOUBLE), 0L);
 
         mesh.simulation.runFor(50);
-        assertThat(badRequest.exceptionNow()).hasMessageStartingWith("the request from n0 is malformed");
-        assertThat(badReply.exceptionNow()).hasMessageStartingWith("the reply from n1 is malformed");
+        assertThat(badRequest.exceptionNow())
+                .hasMessage("the request from n0 is malformed: needed 1 bytes, but 0 are left");
+        assertThat(badReply.exceptionNow())
+                .hasMessage("the reply from n1 is malformed: needed 8 bytes, but 1 are left");
     }
 
     @Test

@@ -45,7 +45,7 @@ final class Arrivals {
                 .filter(task -> task.from() != null && before.task(task.name()).isEmpty())
                 .toList();
         manifest.tasks().stream()
-                .filter(task -> before.task(task.name()).isEmpty() || RevisionEdits.revises(before, task))
+                .filter(task -> RevisionEdits.arrives(before, task))
                 .forEach(task -> notePanes(before, task));
         withFrom.forEach(this::noteFrom);
         manifest.tasks().stream()

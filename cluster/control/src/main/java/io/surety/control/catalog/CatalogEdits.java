@@ -59,7 +59,7 @@ public final class CatalogEdits {
                 .toList();
 
         List<TaskDefinition> arriving = manifest.tasks().stream()
-                .filter(task -> before.task(task.name()).isEmpty() || RevisionEdits.revises(before, task))
+                .filter(task -> RevisionEdits.arrives(before, task))
                 .toList();
         Upstream inner = Upstream.of(arriving);
         InnerEdits.applyStreams(draft, inner);

@@ -18,8 +18,10 @@ public record GlobalWindow(Measure measure, long seconds) {
         return new GlobalWindow(aggregate.measure(), aggregate.windowSeconds());
     }
 
-    /** The window that counts a result's {@code slide_readings}. Any unfiltered counts that the task has will do.
-     * Counts have one length, so under a calendar the partitions count them, and this only tells which slides have closed. */
+    /**
+     * The window that counts a result's {@code slide_readings}. Any unfiltered counts that the task has will do. Counts have
+     * one length, so under a calendar the partitions count the readings, and this only tells which slides have closed.
+     */
     public static GlobalWindow newestSlideOf(QueryPlan plan) {
         long stepSeconds =
                 plan.calendar() != null ? 1 : plan.schedule().evenSteps().stepSeconds();

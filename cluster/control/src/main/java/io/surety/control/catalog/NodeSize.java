@@ -16,12 +16,12 @@ import java.util.stream.Collectors;
  */
 public record NodeSize(
         long heapBytes, double cores, @JsonIgnore BitSet affinity) {
+    private static final NodeSize UNKNOWN = new NodeSize(Long.MAX_VALUE, Double.MAX_VALUE);
+
     /** Its JSON, which only a restore uses, leaves the affinity unknown. */
     public NodeSize {
         affinity = Objects.requireNonNullElseGet(affinity, BitSet::new);
     }
-
-    private static final NodeSize UNKNOWN = new NodeSize(Long.MAX_VALUE, Double.MAX_VALUE);
 
     NodeSize(long heapBytes, double cores) {
         this(heapBytes, cores, new BitSet());

@@ -28,6 +28,11 @@ public final class RevisionEdits {
                 .isPresent();
     }
 
+    /** Whether a definition needs an entry of its own: it is of a new task, or of a later revision. */
+    static boolean arrives(ClusterMap map, TaskDefinition wanted) {
+        return map.task(wanted.name()).isEmpty() || revises(map, wanted);
+    }
+
     /** Adds a revision that has yet to start. {@link #settle} must follow, once it has had its chance to. */
     static TaskEntry add(Draft draft, TaskEntry revised) {
         Revisions task = Revisions.named(draft.map(), revised.name()).orElseThrow();

@@ -11,8 +11,7 @@ public record ListPatch<T>(List<Run<T>> runs) {
     public record Run<T>(int from, int to, List<T> added) {}
 
     static <T> ListPatch<T> between(List<T> before, List<T> after) {
-        // Most lists are as they were, and then hold the very same entries, which is far quicker to see than to hash
-        // them.
+        // Most lists still hold the very same entries, and comparing those is far quicker than hashing them.
         if (!before.isEmpty() && before.equals(after)) {
             return new ListPatch<>(List.of(new Run<>(0, before.size(), List.of())));
         }

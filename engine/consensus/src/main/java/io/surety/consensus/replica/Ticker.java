@@ -39,12 +39,11 @@ public final class Ticker {
         this.onAlarm = onAlarm;
     }
 
+    /** Called once. */
     public void start() {
-        if (timer == null) {
-            wokeAtMs = monotonicMs();
-            tickAtMs = wokeAtMs + BEAT_MS;
-            wakeAt(tickAtMs);
-        }
+        wokeAtMs = monotonicMs();
+        tickAtMs = wokeAtMs + BEAT_MS;
+        wakeAt(tickAtMs);
     }
 
     long nowMs() {

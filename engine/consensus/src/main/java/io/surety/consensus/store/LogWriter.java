@@ -90,13 +90,9 @@ final class LogWriter {
         return underWay.isEmpty() ? 0 : clock.monotonicMs() - underWay.getLast().startedMs;
     }
 
-    long sinceLastMs() {
-        return clock.monotonicMs() - lastEndedMs;
-    }
-
     /** How long the last write took, or 0 if that was long ago. */
     long recentMs() {
-        return sinceLastMs() < SLOW_WRITE_MEMORY_MS ? lastTookMs : 0;
+        return clock.monotonicMs() - lastEndedMs < SLOW_WRITE_MEMORY_MS ? lastTookMs : 0;
     }
 
     long typicalMs() {
