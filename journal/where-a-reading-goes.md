@@ -91,7 +91,7 @@ One pair had 10 million plugs, which is 6.35 million readings a second. The old 
 
 No seed had readings enough for a dense second. About one in seven now has a `Crowd`: one home of 990 or 5,000 plugs, of which 660 report in a second, in a new order, with stragglers, resends and conflicts. A lower threshold for tests would have been cheaper, but would not have run the code as it ships. With a crowd in every cluster that may have one, 110 seeds made 1,414 dense seconds, and all passed.
 
-**No seed has both a crowd and `outage`.** A trial of 30 seeds did, and seed 2022 failed `ThinSecondsAreHeld`, with the older `Debts` too. Its fleet was 12 s old and at `max_rate`, some meters fell silent, and all nodes lost power just before the close. A second with 748 readings of a usual 1,080 was not held, and a meter's backlog was `late`. Whether the rule or the check is wrong was not settled. To see it at `687b4d97`, have `Setup` give meters and a crowd to every cluster that may have meters, keeping its draws and its `outage`.
+**No seed has both a crowd and `outage`.** A trial of 30 seeds did, and seed 2022 failed `ThinSecondsAreHeld`, with the older `Debts` too. Its fleet was 12 s old and at `max_rate`, some meters fell silent, and all nodes lost power just before the close. A second with 748 readings of a usual 1,080 was not held, and a meter's backlog was `late`. The rule was wrong, and [has been mended](tests-changed-for-scale-and-upgrades.md#the-loss). To see it at `687b4d97`, have `Setup` give meters and a crowd to every cluster that may have meters, keeping its draws and its `outage`.
 
 `WildCostsTest` bounds the bytes that a node writes and reads for a reading. They are 9.1 and 11.1 at its 100,000 plugs.
 

@@ -37,7 +37,9 @@ public final class HoldRule {
      * @param all with the rolls of the partitions that may have its keys' successors
      */
     public static boolean isShortAlone(Roll own, Roll all, Debts.Second second, double below) {
-        return lacksAlone(own, second, below) && lacksAlone(own.without(match(all, below), second), second, below);
+        // One that has lent all its share of max_rate can borrow what the others have left.
+        Roll roll = all.hasRoom() ? own.withRoom() : own;
+        return lacksAlone(roll, second, below) && lacksAlone(roll.without(match(all, below), second), second, below);
     }
 
     /** Whether new keys at other partitions could make up for what one lacks. */
