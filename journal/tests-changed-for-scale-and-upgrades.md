@@ -16,6 +16,7 @@ By a reader who wrote none of the changes.
 | `StreamWriterTest`'s writer that catches up, which is new | A tighter bound on progress, but it no longer checks that a hold-up ends under the id that it began with. |
 | `RandomGraphsTest` | Stricter: it also finds gaps. Which revision made a result is the cluster's word there, and `RevisionsTest` checks that. |
 | The audit's rolling upgrade | Stricter: it rolls back and finalizes, and allows no doubt after a restart. |
+| The audit: after an upgrade, a result with no `revision` equals one of revision 1 | As strict. Earlier releases lack the field, and any other difference still fails. |
 | `ShardedBenchmarkTest`: 12 gateways | As strict. |
 | `FillingVoterTest`, which is new: seeds 1-2 in place of 1-4 | Hides nothing: 3 and 4 pass. |
 | MQTT homes: 5,000 to a process in place of 15,000 | The same devices and messages, and a quicker reconnection. Figures through faults do not compare with earlier ones. |
