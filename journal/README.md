@@ -241,6 +241,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Samples of every format](samples-of-every-format.md)
 - [An upgrade to a patched build](an-upgrade-to-a-patched-build.md)
 - [Notices that nobody heard, and a test of three new mechanisms](notices-that-nobody-heard.md)
+- [A second reading of the tests changed since `a82ebbd6`](tests-changed-for-scale-and-upgrades.md)
 
 ## Bugs and their causes
 

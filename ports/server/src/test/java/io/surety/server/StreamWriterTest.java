@@ -251,7 +251,11 @@ class StreamWriterTest {
                 looks++) {
             Thread.sleep(10);
         }
-        assertThat(holdUps()).anyMatch(told -> told.passedMs() == Long.MAX_VALUE);
+        assertThat(cluster.gateways.stream()
+                        .flatMap(gateway -> gateway.waits.stream())
+                        .map(waited -> HoldUp.ended(((Waited.OnTheWay) waited).holdUp())))
+                .as("it ends the hold-up that its batches named")
+                .containsAnyElementsOf(holdUps());
     }
 
     @Test
