@@ -4,10 +4,13 @@ import io.surety.consensus.ReplicatedMachine;
 import io.surety.consensus.store.CopiedLog;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Resumption;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.Token;
 import io.surety.control.history.Entry;
 import io.surety.control.history.History;
 import io.surety.control.patch.StateChange;
+import io.surety.dataflow.feed.Decisions;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedStore;
@@ -80,6 +83,12 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         @Override
         public long writtenThrough() {
             return through;
+        }
+
+        @Override
+        public Decisions.Origin origin() {
+            Token last = Resumption.lastOf(state.map());
+            return new Decisions.Origin(last.number(), last.random());
         }
     }
 

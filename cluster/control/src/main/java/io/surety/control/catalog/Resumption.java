@@ -46,9 +46,12 @@ public record Resumption(
     }
 
     private static Optional<Resumption> following(Token seen, List<Resumption> history) {
-        return history.stream()
-                .filter(listed -> listed.token.number() >= seen.number() && !listed.token.equals(seen))
-                .findFirst();
+        return history.stream().filter(listed -> listed.wasMissedAt(seen)).findFirst();
+    }
+
+    /** Whether this is no part of the history that ends in the given one. */
+    public boolean wasMissedAt(Token seen) {
+        return token.number() >= seen.number() && !token.equals(seen);
     }
 
     /** Whether a map shows that its history has had no such resumption. */

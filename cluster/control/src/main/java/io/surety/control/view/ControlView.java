@@ -5,7 +5,6 @@ import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Resumption;
-import io.surety.control.catalog.Token;
 import io.surety.control.lineage.JoinCalls;
 import io.surety.control.lineage.Joining;
 import io.surety.control.removal.Order;
@@ -396,32 +395,25 @@ public final class ControlView implements FeedDirectory, Joining.Control {
 
     private void adopt(ControlState.Update update) {
         if (!halting && update.version() > state.version()) {
-            if (joined() && update.map() != null && hasSeenMoreThan(update.map())) {
-                haltKnowing(update.map().removed());
+            ClusterMap newer = Objects.requireNonNullElse(update.map(), map());
+            if (joined() && hasSeenMoreThan(newer)) {
+                haltKnowing(newer.removed());
                 return;
             }
             if (update.map() != null) {
                 links.peers().level().reach(update.map().level(), "its cluster");
             }
             state = state.apply(update);
-            decisionsRead.follow(state.marks().keySet(), isRemoving());
+            decisionsRead.follow(state.marks().keySet(), Resumption.lastOf(map()));
             links.rpc().askLast(state.attendance().cold());
             tree.publish(state);
             changed();
         }
     }
 
-    private boolean isRemoving() {
-        Order order = standingOrder();
-        return order != null && !map().removed().containsAll(order.nodes());
-    }
-
     private boolean hasSeenMoreThan(ClusterMap newer) {
-        Token seen = Resumption.lastOf(map());
-        return Resumption.lacks(newer, seen, state.version())
-                || Resumption.following(seen, newer)
-                        .filter(decisionsRead::anyLostAt)
-                        .isPresent();
+        return Resumption.lacks(newer, Resumption.lastOf(map()), state.version())
+                || decisionsRead.anyLostIn(newer.resumptions());
     }
 
     /** At its next start the control group would otherwise wait for the very node whose removal took it back. */

@@ -1,41 +1,41 @@
 package io.surety.control.view;
 
 import io.surety.control.catalog.Resumption;
+import io.surety.control.catalog.Token;
+import io.surety.dataflow.feed.Decisions;
 import io.surety.dataflow.feed.FeedId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** How far this run has read each task's globals and results, in case a removal gives some up. Used on the main loop. */
+/**
+ * How far this run has read each task's globals and results, in case a removal gives some up. A new controller's may come
+ * before its state does, so they are kept apart by the resumption that they follow. Used on the main loop.
+ */
 public final class DecisionsRead {
-    private final Map<String, Long> throughByFamily = new HashMap<>();
-    private @Nullable Map<String, Long> beforeRemoval;
+    private final Map<Token, Map<String, Long>> throughByOrigin = new HashMap<>();
 
-    public void note(FeedId feed, long through) {
-        throughByFamily.merge(feed.family(), through, Math::max);
+    public void note(FeedId feed, Decisions read) {
+        throughByOrigin
+                .computeIfAbsent(new Token(read.origin().number(), read.origin().random()), _ -> new HashMap<>())
+                .merge(feed.family(), read.span().through(), Math::max);
     }
 
-    /** What is read from now on may be the next controller's, and come before its state does. */
-    void removalIsPlanned() {
-        beforeRemoval = Map.copyOf(throughByFamily);
+    /** Takes each new state's feed families and last resumption. To go back past that is to give up the state too. */
+    void follow(Set<String> families, Token last) {
+        throughByOrigin.keySet().removeIf(origin -> origin.number() < last.number());
+        throughByOrigin.values().forEach(byFamily -> byFamily.keySet().retainAll(families));
     }
 
-    /**
-     * Takes the feed families of each new state.
-     *
-     * @param removing whether a removal is still to be made. Its controller first commits what the last one had begun.
-     */
-    void follow(Set<String> families, boolean removing) {
-        throughByFamily.keySet().retainAll(families);
-        if (!removing) {
-            beforeRemoval = null;
-        }
+    boolean anyLostIn(List<Resumption> history) {
+        return throughByOrigin.entrySet().stream()
+                .anyMatch(read -> history.stream()
+                        .anyMatch(later -> later.wasMissedAt(read.getKey()) && anyLostAt(later, read.getValue())));
     }
 
-    boolean anyLostAt(Resumption resumption) {
-        return Objects.requireNonNullElse(beforeRemoval, throughByFamily).entrySet().stream()
+    private static boolean anyLostAt(Resumption resumption, Map<String, Long> throughByFamily) {
+        return throughByFamily.entrySet().stream()
                 .anyMatch(read -> read.getValue() > resumption.decided().getOrDefault(read.getKey(), Long.MAX_VALUE));
     }
 }

@@ -100,7 +100,6 @@ final class Recovery {
     }
 
     private Testimony testify(List<String> leaving) {
-        control.decisionsRead().removalIsPlanned();
         ControlState state = newest();
         ClusterMap map = state.map();
         SortedMap<String, Token> controllers = new TreeMap<>();

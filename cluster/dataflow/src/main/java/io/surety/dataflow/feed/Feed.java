@@ -44,6 +44,11 @@ public final class Feed {
             return Long.MAX_VALUE;
         }
 
+        /** For globals and headers, the history that those written so far belong to. */
+        default Decisions.Origin origin() {
+            return Decisions.Origin.NONE;
+        }
+
         /** A hole has been filled, in part at least. */
         default void repaired() {}
 
@@ -158,11 +163,19 @@ public final class Feed {
 
     /** At least one slide of (after, through], once there is one, as far as {@link #withoutLargeValues} allows. */
     public CompletableFuture<Span> read(long after, long through) {
+        return read(after, through, span -> span);
+    }
+
+    CompletableFuture<Decisions> readDecisions(long after, long through) {
+        return read(after, through, span -> new Decisions(span, owner.origin()));
+    }
+
+    private <T> CompletableFuture<T> read(long after, long through, Function<Span, T> answer) {
         return whenPast(after, _ -> {
             // What an earlier run wrote may yet be overruled, until the replicated log has been replayed that far.
             long vouched = id.isDerived() ? Long.MAX_VALUE : owner.writtenThrough();
             return vouched > after
-                    ? withoutLargeValues(log().read(after, Math.min(through, vouched), MAX_READ_BYTES))
+                    ? answer.apply(withoutLargeValues(log().read(after, Math.min(through, vouched), MAX_READ_BYTES)))
                     : null;
         });
     }

@@ -31,6 +31,8 @@ public final class FeedReader {
             (out, request) -> request.feed.write(out).putSigned(request.after).putSigned(request.through),
             in -> new Request(FeedId.read(in), in.getSigned(), in.getSigned()));
     static final Method<Request, Span> READ = new Method<>("feed.read", Network.Lane.URGENT, REQUEST, Codec.SPAN);
+    static final Method<Request, Decisions> DECISIONS =
+            new Method<>("feed.decisions", Network.Lane.URGENT, REQUEST, Decisions.CODEC);
     static final Method<Request, Boolean> LOADED =
             new Method<>("feed.loaded", Network.Lane.URGENT, REQUEST, Codec.BOOLEAN);
 
@@ -54,6 +56,19 @@ public final class FeedReader {
                 .thenApply(Answer::value);
     }
 
+    /** Like {@link #read}, for globals or headers. A large value comes from the replica that named its origin. */
+    public CompletableFuture<Decisions> readDecisions(FeedId feed, long after, long through, long patienceMs) {
+        return links.rpc()
+                .askAny(directory.replicas(feed), patienceMs, DECISIONS, new Request(feed, after, through))
+                .thenCompose(answer -> {
+                    Decisions read = answer.value();
+                    return read.span().through() > read.span().after()
+                            ? CompletableFuture.completedFuture(read)
+                            : largeValueAfter(feed, read.span().after(), List.of(answer.node()))
+                                    .thenApply(span -> new Decisions(span, read.origin()));
+                });
+    }
+
     /** The slides past {@code after}, from one node if they fit a message. */
     public CompletableFuture<Span> readFrom(String node, FeedId feed, long after) {
         return orInPieces(feed, links.rpc().call(node, READ, new Request(feed, after, Long.MAX_VALUE)));
@@ -73,12 +88,12 @@ public final class FeedReader {
 
     /** Fetches the large value at which a read has stopped, if it has. */
     public CompletableFuture<Span> orInPieces(FeedId feed, CompletableFuture<Span> read) {
-        return read.thenCompose(span -> span.through() > span.after()
-                ? read
-                : Copying.fetch(
-                        links,
-                        directory.replicas(feed),
-                        new Copying.First(new Request(feed, span.after(), span.after() + 1), true)));
+        return read.thenCompose(span ->
+                span.through() > span.after() ? read : largeValueAfter(feed, span.after(), directory.replicas(feed)));
+    }
+
+    private CompletableFuture<Span> largeValueAfter(FeedId feed, long after, List<String> nodes) {
+        return Copying.fetch(links, nodes, new Copying.First(new Request(feed, after, after + 1), true));
     }
 
     /** History that commits may be waiting for, or a few slides. It comes at once. */

@@ -8,7 +8,6 @@ import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.storage.SegmentLimits;
 import io.surety.storage.SlideLog;
-import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +54,14 @@ public final class FeedStore {
         this.reader = new FeedReader(links, directory);
         this.window = new CopyWindow(
                 platform.mainLoop(), platform.clock(), pace, platform.heap().limitBytes());
-        links.rpc().serve(FeedReader.READ, request -> read(request));
+        links.rpc()
+                .serve(
+                        FeedReader.READ,
+                        request -> read(request, feed -> feed.read(request.after(), request.through())));
+        links.rpc()
+                .serve(
+                        FeedReader.DECISIONS,
+                        request -> read(request, feed -> feed.readDecisions(request.after(), request.through())));
         links.rpc().serve(Copying.FIRST, this::copyFirst);
         links.rpc().serve(Copying.REST, this::copyRest);
         links.rpc()
@@ -157,11 +163,8 @@ public final class FeedStore {
         disk().delete(sideDirectoryOf(feed.id()));
     }
 
-    private CompletableFuture<Span> read(FeedReader.Request request) {
-        return onFeed(
-                request.feed(),
-                isHistory(request.feed(), request.after()) ? Feed::history : Feed::loop,
-                feed -> feed.read(request.after(), request.through()));
+    private <T> CompletableFuture<T> read(FeedReader.Request request, Function<Feed, CompletableFuture<T>> step) {
+        return onFeed(request.feed(), isHistory(request.feed(), request.after()) ? Feed::history : Feed::loop, step);
     }
 
     /** Runs a step of a reader of old results, on a feed's loop. */

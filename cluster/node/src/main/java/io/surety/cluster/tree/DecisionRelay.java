@@ -2,6 +2,7 @@ package io.surety.cluster.tree;
 
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.view.ControlView;
+import io.surety.dataflow.feed.Decisions;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedReader;
 import io.surety.mesh.Async;
@@ -26,7 +27,7 @@ public final class DecisionRelay {
     /** {@code hash} picks the path. */
     private record Request(Read read, long hash) {}
 
-    private static final Method<Request, Span> RELAY = new Method<>(
+    private static final Method<Request, Decisions> RELAY = new Method<>(
             "tree.decisions",
             Network.Lane.URGENT,
             new Codec<>(
@@ -46,14 +47,14 @@ public final class DecisionRelay {
                                     in.getVarint(),
                                     in.getCount(Integer.MAX_VALUE)),
                             in.getVarint())),
-            Codec.SPAN);
+            Decisions.CODEC);
 
     private final Links links;
     private final ControlView control;
     private final FeedReader reader;
     private final CombiningTree tree;
     private final Loop loop;
-    private final SharedCalls<Read, Span> reads;
+    private final SharedCalls<Read, Decisions> reads;
 
     public DecisionRelay(Links links, ControlView control, FeedReader reader, CombiningTree tree) {
         this.links = links;
@@ -87,18 +88,18 @@ public final class DecisionRelay {
     }
 
     private CompletableFuture<Span> start(Read read, long hash) {
-        return Async.call(loop, () -> share(new Request(read, hash)));
+        return Async.call(loop, () -> share(new Request(read, hash))).thenApply(Decisions::span);
     }
 
-    private CompletableFuture<Span> share(Request request) {
+    private CompletableFuture<Decisions> share(Request request) {
         return reads.join(request.read, () -> {
-            CompletableFuture<Span> fetched = fetch(request.read, request.hash);
-            loop.when(fetched, span -> control.decisionsRead().note(request.read.feed, span.through()), _ -> {});
+            CompletableFuture<Decisions> fetched = fetch(request.read, request.hash);
+            loop.when(fetched, read -> control.decisionsRead().note(request.read.feed, read), _ -> {});
             return fetched;
         });
     }
 
-    private CompletableFuture<Span> fetch(Read read, long hash) {
+    private CompletableFuture<Decisions> fetch(Read read, long hash) {
         ClusterMap map = control.map();
         var stream = map.task(read.feed.owner()).flatMap(task -> map.stream(task.streamId()));
         List<Branch> path = read.relays == 0
@@ -109,7 +110,7 @@ public final class DecisionRelay {
                         Math.min(read.patienceMs, control.patienceMs(found.id(), read.after + 1, GLOBALS_DUE_MS)))
                 .orElse(read.patienceMs);
         if (level < 0) {
-            return reader.read(read.feed, read.after, read.through, patienceMs);
+            return reader.readDecisions(read.feed, read.after, read.through, patienceMs);
         }
         Request upward = new Request(new Read(read.feed, read.after, read.through, read.patienceMs, level), hash);
         List<String> relays = map.replicasOf(
