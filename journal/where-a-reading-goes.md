@@ -91,7 +91,12 @@ One pair had 10 million plugs, which is 6.35 million readings a second. The old 
 
 No seed had readings enough for a dense second. About one in seven now has a `Crowd`: one home of 990 or 5,000 plugs, of which 660 report in a second, in a new order, with stragglers, resends and conflicts. A lower threshold for tests would have been cheaper, but would not have run the code as it ships. With a crowd in every cluster that may have one, 110 seeds made 1,414 dense seconds, and all passed.
 
-**No seed has both a crowd and `outage`.** A trial of 30 seeds did, and seed 2022 failed `ThinSecondsAreHeld`, with the older `Debts` too. Its fleet was 12 s old and at `max_rate`, some meters fell silent, and all nodes lost power just before the close. A second with 748 readings of a usual 1,080 was not held, and a meter's backlog was `late`. The rule was wrong, and [has been mended](tests-changed-for-scale-and-upgrades.md#the-loss). To see it at `687b4d97`, have `Setup` give meters and a crowd to every cluster that may have meters, keeping its draws and its `outage`.
+**No seed has both a crowd and `outage`.** A trial of 30 seeds did, and seed 2022 failed `ThinSecondsAreHeld`: a second with 748 readings of a usual 1,080 was not held, and a meter's backlog was `late`. The check was right. Dense seconds had no part in it, and the power loss, our first suspect, is not needed. Two things met:
+
+- **A partition that had lent its allowance took itself for full.** The crowd's partition had borrowed up to 1,067 of `max_rate`, and used 735. The other nine had lost nearly all their readings, which each would hold for by itself, but only with room. It looked for that in its own allowance, though it could have borrowed 332 back. Now [any partition's room counts](tests-changed-for-scale-and-upgrades.md#the-loss), as it did for the whole stream. `keys: silent` had the same mistake in choosing the homes that may owe a held second. `OwedSecondsTest` has both, and each lost readings before.
+- **The whole stream's rule was blind**, as it is documented to be. A quarter of the keys kept a rhythm, none was proven after 10 s, and a second with one reading, from before the fleet came on, was the least count. That stays: such a fleet is held only for a fall that one partition can tell by itself.
+
+To see it at `687b4d97`, have `Setup` give meters and a crowd to every cluster that may have meters, keeping its draws and its `outage`. With the fix, seeds 2001 to 2060 of that kind pass. `HoldRule.mayLack` still sees a sudden fall only with room of its own. That could matter where no key owes and the count was once lower, but no test has shown it.
 
 `WildCostsTest` bounds the bytes that a node writes and reads for a reading. They are 9.1 and 11.1 at its 100,000 plugs.
 

@@ -9,8 +9,13 @@ import io.surety.protocol.Routing;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +61,65 @@ class OwedSecondsTest {
         run(20, home -> partitionOf(home) != 0);
 
         assertSaves(first, home -> partitionOf(home) == 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, ALL", "false, ALL", "true, SILENT", "false, SILENT"})
+    void soIsOneThatHasLentItsAllowance(boolean keepsRhythm, Outage.Keys keys) {
+        startBesideABusyHome(keys);
+        runBesideABusyHome(20, keepsRhythm);
+
+        assertALenderSavesItsBacklog(keepsRhythm);
+    }
+
+    @Test
+    void norDoesThatCloseASecondOfAHoldForHomesThatMayOweIt() {
+        startBesideABusyHome(Outage.Keys.SILENT);
+        runBesideABusyHome(70, false);
+        assertThat(sendOfBusyHome(slide(), 4_000).runs()).isEmpty();
+        run(1, _ -> false);
+        runBesideABusyHome(20, false);
+
+        assertALenderSavesItsBacklog(false);
+    }
+
+    private void startBesideABusyHome(Outage.Keys keys) {
+        start(4, 0, 4_200, HOLD_MS);
+        stream.limits.add(new Terms(slide() + 3, 4_200, Timing.of(PLUGS, new Outage(0.95, HOLD_MS, keys))));
+        homes = 2_000;
+        // With such seconds behind it, no count is far under the least.
+        run(3, home -> home < 12);
+    }
+
+    private void runBesideABusyHome(int seconds, boolean keepsRhythm) {
+        for (int second = 0; second < seconds; second++) {
+            assertThat(sendOfBusyHome(slide(), 4_000).runs()).isEmpty();
+            run(1, fortyAtEachLender(slide(), keepsRhythm));
+        }
+    }
+
+    /** A burst asks each partition for all that it lacks, and so is left with more than it needs. */
+    private void assertALenderSavesItsBacklog(boolean keepsRhythm) {
+        long silent = slide();
+        assertThat(sendOfBusyHome(silent, 4_115).runs()).isEmpty();
+        run(1, _ -> false);
+        runBesideABusyHome(15, keepsRhythm);
+
+        int lender = (partitionOf(BUSY_HOME) + 1) % 4;
+        assertSaves(silent, fortyAtEachLender(silent, keepsRhythm).and(home -> partitionOf(home) == lender));
+    }
+
+    private IntPredicate fortyAtEachLender(long slide, boolean keepsRhythm) {
+        List<Integer> order = IntStream.range(0, homes).boxed().collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(order, new Random(keepsRhythm ? 0 : slide));
+        Set<Integer> reporting = IntStream.range(0, 4)
+                .filter(partition -> partition != partitionOf(BUSY_HOME))
+                .boxed()
+                .flatMap(partition -> order.stream()
+                        .filter(home -> partitionOf(home) == partition)
+                        .limit(40))
+                .collect(Collectors.toSet());
+        return reporting::contains;
     }
 
     @Test

@@ -100,11 +100,10 @@ public final class SilentHomes {
                 && 2 * readingsPerKey * (double) suspects >= roll.before().mean() - (double) roll.readings();
     }
 
-    /** Whether a second would be short by its count even if so many more keys reported. */
+    /** Whether a second would be short by its count even if so many more keys reported. Room can be borrowed. */
     private boolean lacksMore(Roll own, long suspects, double below) {
         long most = own.readings() + Math.round(readingsPerKey * (double) suspects);
-        return own.hasRoom()
-                && (own.before().isFarUnder(most, below, 1) || own.before().isSuddenFall(most, below));
+        return own.before().isFarUnder(most, below, 1) || own.before().isSuddenFall(most, below);
     }
 
     /**
