@@ -85,7 +85,7 @@ final class Warden {
         Outage outage = machine.timing().outage();
         long next = store.closedThrough() + 1;
         long due = machine.closableThrough(nowMs);
-        if (outage != null && due >= next && context.mayHaveUnreadNotice(next)) {
+        if (outage != null && due >= next && next > context.givenUpThrough() && context.mayHaveUnreadNotice(next)) {
             // Nothing is known to be missing, so this wait begins no hold.
             context.holds(hold);
             return;
