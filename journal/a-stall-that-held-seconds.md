@@ -38,3 +38,30 @@ A lost word of progress costs only the old wait. A node's own notices carry the 
 | `senders: declared` | A gateway cannot declare a second while its stragglers may come, which is 20 s. |
 
 Senders over HTTP and MQTT, and the Java client of 0.3.1, say nothing of their progress. They keep the old waits.
+
+## Measured
+
+**Its own gain** was timed only on a small fleet, whose stragglers are too few to be in every batch. With 40,000 plugs, two of three nodes were paused for 1 s, four times. The builds ran side by side on a very busy machine, and the new one also had that hour's other changes.
+
+| | worst delay, ms | wrong, or refused on time |
+| --- | --- | --- |
+| before | 2,030; 1,917; **6,562** | 0 |
+| first version | 2,116; 1,634; 1,915 | 0 |
+
+At 8 million plugs, [the spells of 20 s with no fault were gone](where-the-time-goes.md#through-events), in one run of the first version.
+
+**With all that had landed by `a964420a`**, against 0.3.1, alternately on a quiet machine, trained, with three two-core nodes:
+
+```sh
+surety bench faults --profile wild --plugs 4000000 --window 60 --fill 0 --settle 30 --faults 6 --node-cores 2 --check-homes 100 --seed 640217
+```
+
+| | 0.3.1 | new |
+| --- | --- | --- |
+| worst delay, ms | cut off; cut off; 2,309 | 333; 569; **3,316** |
+| after a pause; a kill; a rejoin | | 199, 234; 333, 569; 240, 305 |
+| median | | 106, 99 |
+| servers, cores | | 3.09, 3.00 |
+| servers; the sender, ns a reading | | 1,218, 1,182; 424, 391 |
+
+My limit of 205 s a run was too short. It cut off all three of 0.3.1's runs and the new build's third, so their answers are unchecked and there is no ratio. The third figures are from the lines that they had printed. In that last run the host took 135 s of CPU, against under 2 s in the others. The two whole runs had no wrong answer, and refused no on-time reading. Two of 0.3.1's were still waiting for their last verdicts.
