@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -106,7 +108,7 @@ class SinkIT {
         List<String> nodes = List.of("node0", "node1", "node2");
         declare("stranded");
         cluster.advanceClock("stranded", SECOND * 1000);
-        send("stranded", null, readings.subList(0, 10));
+        send("stranded", null, readings.subList(0, 5));
         connect(
                 "stranded",
                 Map.of(
@@ -116,6 +118,16 @@ class SinkIT {
                         "org.apache.kafka.connect.json.JsonConverter",
                         "value.converter.schemas.enable",
                         "false"));
+        deployment.await("a commit", () -> committed("stranded") == 5);
+        // A task that got the partition later, and had yet to get a verdict, would rightly pause after one batch.
+        deployment.await("both tasks", () -> {
+            ConsumerGroupDescription group = admin.describeConsumerGroups(List.of("connect-stranded"))
+                    .all()
+                    .get()
+                    .get("connect-stranded");
+            return group.groupState() == GroupState.STABLE && group.members().size() == 2;
+        });
+        send("stranded", null, readings.subList(5, 10));
         deployment.await("the first commit", () -> committed("stranded") == 10);
         for (String node : nodes) {
             deployment.kill(node);
