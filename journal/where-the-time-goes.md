@@ -149,3 +149,7 @@ Over the four timed minutes a reading cost 956 ns, and a send took 96 ms at the 
 1. **CPU for a reading.** It must halve for 20 million to run at all here, and halve again to leave room to catch up after a fault. Less than half of a node's CPU is its workers'.
 2. **Slow machines lead.** In both tables the node with the most stolen or dearest CPU was last most often.
 3. **The measuring.** A fifth of each machine goes to tunnels that a real network lacks, and the log of milestones takes a few percent more.
+
+## Four million plugs through events
+
+**The question:** does half of that fleet keep 500 ms through every kind of event? The smallest cluster is the same six nodes, and one sender of eight cores.
