@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Twenty million plugs of `wild` do not run on six two-core nodes: the cores are full at 11 million. Eight million run, and a quiet second takes 203 ms where the limit is about 20. But they miss 500 ms after every kind of event, by 3 to 19 s. No smaller fleet has been run there, so the largest that holds is not known.**
+**Twenty million plugs of `wild` do not run on six two-core nodes: the cores are full at 11 million. Eight million run, and a quiet second takes 203 ms where the limit is about 20. But they miss 500 ms after every kind of event, by 3 to 19 s. [Four million](#four-million-plugs-through-events) come close: the worst result through every event was 753 ms. No fleet has yet been shown to keep 500 ms there.**
 
 ## The questions
 
@@ -153,3 +153,82 @@ Over the four timed minutes a reading cost 956 ns, and a send took 96 ms at the 
 ## Four million plugs through events
 
 **The question:** does half of that fleet keep 500 ms through every kind of event? The smallest cluster is the same six nodes, and one sender of eight cores.
+
+**Not quite. Eight of the 720 timed seconds were over, and the worst took 753 ms.** The median was 123 ms and the p99 440. No event left a tail of late results.
+
+This is a single run at `6d4d23c2`, trained, on six fresh machines, with `surety survive 1 --rebuild-after 15m` and the method above, but `--plugs 4000000 --fill 300 --seconds 720 --seed 4107`. That saves 2.54 million readings a second, at 1,580 ns each.
+The window was full throughout, and the day of 600 s from the emptied node on. All 4,340 global answers and the rows of 302 homes were checked, and none was wrong or missing. No on-time reading was refused.
+`fleet_now` was late and on its fallback throughout, as in earlier runs with short windows, and is not in these figures. Kills and the freeze began at a close.
+
+| event | seconds until the next | delivered: median, worst ms | seconds over 500 | |
+| --- | --- | --- | --- | --- |
+| the load rises onto cold nodes, untimed | 60 | 204, **732** | 1 | Not traced. |
+| the window fills, untimed | 245 | 117, **501** | 1 | Not traced. |
+| none | 65 | 113, 182 | 0 | |
+| a node is killed, and restarts 3 s later | 58 | 146, **603** | 1 | It served 28 s after its start. |
+| the controller is, likewise | 62 | 142, 305 | 0 | It served after 31 s. |
+| a node is frozen for 10 s | 48 | 128, 347 | 0 | |
+| a disk takes 10 operations a second, for 10 s | 45 | 145, 332 | 0 | |
+| 1% of the nodes' packets are lost, for 10 s | 47 | 126, 247 | 0 | |
+| a node is emptied | 85 | 118, **576** | 1 | It served after 57 s. |
+| the controller's zone is away for 60 s | 60 | 134, 368 | 0 | |
+| it returns | 84 | 130, **753** | 2 | Both nodes served after 13 s. |
+| 20 tasks are applied; deleted | 26; 30 | 124, 307; 98, 217 | 0 | |
+| 200 are applied | 29 | 239, 404 | 0 | **None of them had given a result** when they were deleted. |
+| they are deleted | 30 | 139, **696** | 3 | That took 11 s, 20 at a time. |
+| none | 111 | 154, **542** | 1 | |
+
+The emptied node refilled 2,160 MB at **47 MB a second**, from a tenth to nine tenths. That is 38% of its disk's cap, where the target is 80%. In the one second looked at, its cores were 1% idle.
+The 200 tasks were `bench events`' filtered medians. All were 27 s behind, and the one looked at waited for the counts of a value range. Whether they would have caught up is not known. The 20 were not looked at.
+A rolling upgrade and a zone away for ten minutes were not run.
+
+### What the late seconds waited for
+
+| after | ms after the close: closed, counts in, threshold, rows, decided, delivered | from the milestones and logs |
+| --- | --- | --- |
+| the kill, 1 s | 92, 175, 227, 242, 254, **603** | Only one share of one task was late. The two nodes that served it last, node3 and node4, gathered its rows after 576 and 596 ms, where others took 234 to 294. node3 had just taken over both of the lost partitions, and node4 had 41% of its CPU stolen. |
+| the emptying, 16 s | **351**, not known, 499, 544, 555, 576 | The close. node0, with 32% stolen, was taken for silent, and its partition's new leader was elected 346 ms after the close. |
+| the zone's return, at once | 175, 196, 279, 399, 461, 567 | No one step. Twelve snapshots began within half a second, and node0 and node4 had 37% and 19% stolen. |
+| the same, 2 s | 208, **535**, 556, 674, 686, 753 | The counts. node4, with 38% stolen and 5% idle, had just lost three partitions as overdue. |
+| the deletions, 0 and 1 s | 119, 163, 247, 274, **579**, 571; and 150, 180, 328, 377, **613**, 641 | The decision. The controller, node0, had 41% stolen. It found its own commits slow, and handed over to node1 535 ms after the second close. |
+| the same, 6 s | 246, 331, 439, 467, **702**, 696 | The close, and then the decision. node1 was 2% idle and passed for overdue, so node0 took control back, with 48% stolen. |
+| nothing | **247**, 260, **423**, 493, 527, 542 | node0, with 48% stolen, handed over control and two partitions during the close. |
+
+A result can be delivered before the milestone of its second's decision, which waits for the last task's.
+
+### Quiet seconds
+
+These are the 64 between the window's filling and the first kill.
+
+| ms after the close, in the median second | seconds | half of the machines | 90% | the last | enough replicas | the same, p99 | worst | who was last | why |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| readings saved | 64 | -2757 | -2303 | -2303 | -2303 | -1865 | -1865 | shard 0 37%, shard 2 28% |  |
+| second closed | 64 | 33 | 68 | 68 | 40 | 106 | 106 | node4 46%, node0 37% | a slower machine 68%, more work 26% |
+| counts in | 64 | 50 | 87 | 87 | 50 | 114 | 114 | node4 42%, node0 39% | a slower machine 71%, more work 21% |
+| threshold known | 64 | 74 | 87 | 87 | 74 | 143 | 143 | node4 51%, node5 21% | waiting for others 43%, a slower machine 37% |
+| rows computed | 64 | 91 | 133 | 133 | 88 | 153 | 153 | node4 31%, node0 28% | a slower machine 62%, more work 23% |
+| result decided | 64 | 100 | 100 | 100 | 100 | 176 | 176 | node1 100% | more work 70%, waiting for others 23% |
+| delivered | 64 | 106 | 112 | 112 | 112 | 182 | 182 | shard 1 37%, shard 3 28% |  |
+
+| % of the nodes' time | workers | results, control, rest | sending | log | compiler | collector | other programs | stolen | idle, disk busy | idle | loops queued for a core | loops on disk | paused |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| until second closed | 37 | 2 | 9 | 2 | 1 | 1 | 20 | 9 | 1 | 20 | 100 | 0 | 2 |
+| until counts in | 30 | 2 | 9 | 2 | 2 | 1 | 20 | 10 | 1 | 23 | 103 | 0 | 1 |
+| until threshold known | 24 | 5 | 9 | 2 | 2 | 1 | 19 | 10 | 1 | 27 | 113 | 2 | 1 |
+| until rows computed | 25 | 9 | 10 | 2 | 2 | 1 | 22 | 9 | 1 | 19 | 163 | 1 | 2 |
+| until result decided | 20 | 10 | 10 | 2 | 3 | 1 | 24 | 8 | 0 | 21 | 160 | 0 | 1 |
+| until delivered | 17 | 9 | 10 | 2 | 3 | 1 | 21 | 8 | 1 | 29 | 136 | 0 | 1 |
+| from the close until 90% delivered | 28 | 5 | 9 | 2 | 2 | 1 | 21 | 9 | 1 | 22 | 120 | 0 | 1 |
+| node0, all the time | 15 | 2 | 7 | 2 | 1 | 1 | 13 | 21 | 1 | 37 | 61 | 0 | 1 |
+| node1, all the time | 16 | 3 | 9 | 2 | 1 | 1 | 19 | 3 | 1 | 45 | 56 | 0 | 1 |
+| node2, all the time | 15 | 2 | 8 | 2 | 1 | 1 | 16 | 14 | 1 | 41 | 59 | 0 | 1 |
+| node3, all the time | 13 | 2 | 8 | 2 | 1 | 1 | 16 | 1 | 1 | 56 | 38 | 0 | 1 |
+| node4, all the time | 16 | 2 | 8 | 2 | 1 | 1 | 12 | 22 | 1 | 35 | 69 | 0 | 1 |
+| node5, all the time | 14 | 2 | 8 | 2 | 1 | 1 | 17 | 3 | 1 | 52 | 41 | 0 | 1 |
+
+### What stands in the way
+
+1. **A starved machine that leads.** In each of the eight late seconds, a node that led or served had 27 to 48% of its CPU stolen. An event alone, such as the controller's kill, cost at most 370 ms. node0 gave up control as too slow, won it back 5 s later, and gave it up again.
+   A late second is no proof of the cause, since two of the six machines had a fifth stolen in quiet seconds too. A run on quiet hosts would tell.
+2. **The close finds the cores 78% busy**, though they are 55% busy over the whole second.
+3. **Catching up is not free.** A returning zone is sent all its snapshots at once, and a refill is probably bound by the receiver's cores.
