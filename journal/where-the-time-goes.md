@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Twenty million plugs of `wild` do not run on six two-core nodes: the cores are full at 11 million. Eight million run, and a quiet second takes 203 ms where the limit is about 20. But they miss 500 ms after every kind of event, by 3 to 19 s. [Four million](#four-million-plugs-through-events) come close: the worst result through every event was 753 ms. No fleet has yet been shown to keep 500 ms there.**
+**Twenty million plugs of `wild` do not run on six two-core nodes: the cores are full at 11 million. Eight million run, and a quiet second takes 203 ms where the limit is about 20. But they miss 500 ms after every kind of event, by 3 to 19 s. [Four million](#four-million-plugs-through-events) come close: the worst result through every event was 754 ms. No fleet has yet been shown to keep 500 ms there.**
 
 ## The questions
 
@@ -154,7 +154,7 @@ Over the four timed minutes a reading cost 956 ns, and a send took 96 ms at the 
 
 **The question:** does half of that fleet keep 500 ms through every kind of event? The smallest cluster is the same six nodes, and one sender of eight cores.
 
-**Not quite. Eight of the 720 timed seconds were over, and the worst took 753 ms.** The median was 123 ms and the p99 440. No event left a tail of late results.
+**Not quite. Eight of the 720 timed seconds were over, and the worst took 754 ms.** Over all exact results the median was 123 ms and the p99 440; the tables take each second's slowest. No event left a tail of late results.
 
 This is a single run at `6d4d23c2`, trained, on six fresh machines, with `surety survive 1 --rebuild-after 15m` and the method above, but `--plugs 4000000 --fill 300 --seconds 720 --seed 4107`. That saves 2.54 million readings a second, at 1,580 ns each.
 The window was full throughout, and the day of 600 s from the emptied node on. All 4,340 global answers and the rows of 302 homes were checked, and none was wrong or missing. No on-time reading was refused.
@@ -172,7 +172,7 @@ The window was full throughout, and the day of 600 s from the emptied node on. A
 | 1% of the nodes' packets are lost, for 10 s | 47 | 126, 247 | 0 | |
 | a node is emptied | 85 | 118, **576** | 1 | It served after 57 s. |
 | the controller's zone is away for 60 s | 60 | 134, 368 | 0 | |
-| it returns | 84 | 130, **753** | 2 | Both nodes served after 13 s. |
+| it returns | 84 | 132, **754** | 2 | Both nodes served after 13 s. |
 | 20 tasks are applied; deleted | 26; 30 | 124, 307; 98, 217 | 0 | |
 | 200 are applied | 29 | 239, 404 | 0 | **None of them had given a result** when they were deleted. |
 | they are deleted | 30 | 139, **696** | 3 | That took 11 s, 20 at a time. |
@@ -189,12 +189,12 @@ A rolling upgrade and a zone away for ten minutes were not run.
 | the kill, 1 s | 92, 175, 227, 242, 254, **603** | Only one share of one task was late. The two nodes that served it last, node3 and node4, gathered its rows after 576 and 596 ms, where others took 234 to 294. node3 had just taken over both of the lost partitions, and node4 had 41% of its CPU stolen. |
 | the emptying, 16 s | **351**, not known, 499, 544, 555, 576 | The close. node0, with 32% stolen, was taken for silent, and its partition's new leader was elected 346 ms after the close. |
 | the zone's return, at once | 175, 196, 279, 399, 461, 567 | No one step. Twelve snapshots began within half a second, and node0 and node4 had 37% and 19% stolen. |
-| the same, 2 s | 208, **535**, 556, 674, 686, 753 | The counts. node4, with 38% stolen and 5% idle, had just lost three partitions as overdue. |
+| the same, 2 s | 208, **535**, 556, 674, 686, 754 | The counts. node4, with 38% stolen and 5% idle, had just lost three partitions as overdue. |
 | the deletions, 0 and 1 s | 119, 163, 247, 274, **579**, 571; and 150, 180, 328, 377, **613**, 641 | The decision. The controller, node0, had 41% stolen. It found its own commits slow, and handed over to node1 535 ms after the second close. |
 | the same, 6 s | 246, 331, 439, 467, **702**, 696 | The close, and then the decision. node1 was 2% idle and passed for overdue, so node0 took control back, with 48% stolen. |
 | nothing | **247**, 260, **423**, 493, 527, 542 | node0, with 48% stolen, handed over control and two partitions during the close. |
 
-A result can be delivered before the milestone of its second's decision, which waits for the last task's.
+Nodes' and subscribers' clocks differ by some milliseconds, which is probably why two results seem to be delivered before they were decided.
 
 ### Quiet seconds
 
@@ -228,7 +228,7 @@ These are the 64 between the window's filling and the first kill.
 
 ### What stands in the way
 
-1. **A starved machine that leads.** In each of the eight late seconds, a node that led or served had 27 to 48% of its CPU stolen. An event alone, such as the controller's kill, cost at most 370 ms. node0 gave up control as too slow, won it back 5 s later, and gave it up again.
+1. **A starved machine that leads.** In each of the eight late seconds, a node that led or served had 27 to 48% of its CPU stolen. The controller's kill, the freeze, the slow disk, the packet loss and the zone's going cost at most 368 ms. node0 gave up control as too slow, won it back 5 s later, and gave it up again.
    A late second is no proof of the cause, since two of the six machines had a fifth stolen in quiet seconds too. A run on quiet hosts would tell.
 2. **The close finds the cores 78% busy**, though they are 55% busy over the whole second.
 3. **Catching up is not free.** A returning zone is sent all its snapshots at once, and a refill is probably bound by the receiver's cores.
