@@ -206,6 +206,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Where the time goes](where-the-time-goes.md)
 - [Where a reading's time goes, and what that led to](where-a-reading-goes.md)
 - [Two hundred nodes, from their first result](two-hundred-nodes.md)
+- [Forty million uneven plugs on thirty nodes](forty-million-uneven-plugs.md)
 
 ## Tests and documents
 
