@@ -66,7 +66,7 @@ class LentShareTest {
         for (int key = 0; key < SMALL_HOMES * Homes.PLUGS; key++) {
             int row = batch.addRow();
             batch.longs(0)[row] = timeMs;
-            batch.longs(1)[row] = 1 + key / Homes.PLUGS;
+            batch.longs(1)[row] = 1L + key / Homes.PLUGS;
             batch.longs(2)[row] = key % Homes.PLUGS;
         }
         ReadingBatch ofLargeHome = new ReadingBatch(route.schema(), 1);
