@@ -13,13 +13,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Turns the vector kernels on once they are compiled. Until then they box every vector, and are many times slower than
  * plain loops, just when a restarted node must catch up. So are those that a processor has no instructions for. Either
- * shows as allocation. See journal/vector-kernels.md.
+ * shows as allocation. See journal/decisions/vector-kernels.md.
  */
 public final class WarmUp {
     /**
      * A system property that keeps a node to the plain loops. That spares the second or two of compiling the vector ones, and
      * loads no incubator module. It is off because readings then cost more CPU for good. Turn it on to train an AOT cache, which
-     * cannot hold that module, or to rule out a fault of the JVM's vector code. See journal/vector-kernels.md.
+     * cannot hold that module, or to rule out a fault of the JVM's vector code. See journal/decisions/vector-kernels.md.
      */
     public static final String PLAIN = "surety.plainKernels";
 

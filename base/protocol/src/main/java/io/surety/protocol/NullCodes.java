@@ -2,7 +2,7 @@ package io.surety.protocol;
 
 /**
  * How a stream's column that may be null is sent and stored: 0 for null, and one less for each value that is not positive. So
- * whatever lacks the column reads as zeros, which take no room. See journal/appended-columns.md.
+ * whatever lacks the column reads as zeros, which take no room. See journal/decisions/appended-columns.md.
  */
 public final class NullCodes {
     /** What stands for null among such a column's values, and so cannot be one. */

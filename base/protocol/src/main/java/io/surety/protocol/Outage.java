@@ -17,7 +17,7 @@ public record Outage(double below, long latenessMs, Keys keys, Senders senders) 
         ALL,
         /**
          * Those that may still owe it, and new ones, so that the others' rows can be given meanwhile. It is not the default, since it
-         * refuses the others' stragglers. Choose it if a task's fallback may withhold rows. See journal/answers-in-an-outage.md.
+         * refuses the others' stragglers. Choose it if a task's fallback may withhold rows. See journal/decisions/answers-in-an-outage.md.
          */
         SILENT
     }
@@ -27,7 +27,7 @@ public record Outage(double below, long latenessMs, Keys keys, Senders senders) 
         ANY,
         /**
          * Only those of enrolled senders, while there are any, so that nothing is guessed. It is not the default, since the backlog
-         * of any other sender is then refused. Choose it if all senders declare their progress. See journal/declared-progress.md.
+         * of any other sender is then refused. Choose it if all senders declare their progress. See journal/decisions/declared-progress.md.
          */
         DECLARED
     }

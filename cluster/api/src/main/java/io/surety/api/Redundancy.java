@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param computing how many of a group's voters run operators, while the rest only store. Two, where one loss is to be
  *     survived, spare a third of the operators' CPU and heap. That is off by default, since a fault then leaves results to
- *     one replica with no hedge: choose it where CPU matters more than the worst delay (journal/storing-replicas.md).
+ *     one replica with no hedge: choose it where CPU matters more than the worst delay (journal/decisions/storing-replicas.md).
  * @param rebuildAfterSeconds how long a node may be away before its copies are rebuilt; null if nobody has said
  */
 public record Redundancy(

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated side of webhooks: which node sends each, and how far it has got. See journal/webhooks.md. */
+/** The replicated side of webhooks: which node sends each, and how far it has got. See journal/decisions/webhooks.md. */
 public interface Webhooks {
     /** The window_ends of results that expired unsent, both inclusive. */
     record Missed(long first, long last) {}

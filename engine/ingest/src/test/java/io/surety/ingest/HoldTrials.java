@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * Prints the table of journal/keys-that-owe.md: for each kind and size of fleet, the percentage of a backlog that is lost
+ * Prints the table of journal/decisions/keys-that-owe.md: for each kind and size of fleet, the percentage of a backlog that is lost
  * if all of it stops, and if 30% does, and of healthy time that is held. Takes the number of partitions.
  */
 final class HoldTrials {

@@ -24,7 +24,7 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Times one node's replicas of six partitions, on one thread and a disk in memory. See journal/past-runs.md. */
+/** Times one node's replicas of six partitions, on one thread and a disk in memory. See journal/measurements/past-runs.md. */
 final class IngestBenchmark implements PartitionListener {
     private static final StreamSchema SCHEMA = PlugStream.SCHEMA;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

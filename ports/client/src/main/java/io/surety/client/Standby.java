@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A subscription's second connection, which keeps its rows loaded at another node. It is open only while results are
  * waited for, since it could not hasten a backlog. It asks only for changes, so where all rows are wanted it just shows
- * when the main connection is late, and the two then change places. See journal/a-standby-by-default.md.
+ * when the main connection is late, and the two then change places. See journal/decisions/a-standby-by-default.md.
  */
 final class Standby {
     private static final long LEAST_WAIT_NS = Duration.ofMillis(300).toNanos();

@@ -15,7 +15,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A record for each row that changed, and a tombstone for each that went. See journal/kafka-rows.md. */
+/** A record for each row that changed, and a tombstone for each that went. See journal/decisions/kafka-rows.md. */
 final class ByRow implements Layout {
     /** Connect moves an offset only with a record. One that stood still would fall out of the task's retention. */
     static final long MOST_QUIET_SECONDS = 10;

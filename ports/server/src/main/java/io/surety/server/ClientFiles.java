@@ -26,7 +26,7 @@ final class ClientFiles {
 
     /**
      * Neither that reserve nor the node's spare files grow with the limit past this. A lost node's devices would find the warm
-     * nodes full, and all go to the one that has just started. See journal/unhurried-devices.md.
+     * nodes full, and all go to the one that has just started. See journal/decisions/unhurried-devices.md.
      */
     private static final int AMPLE_RESERVE = 512;
 

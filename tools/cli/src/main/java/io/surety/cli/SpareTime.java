@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** Keeps work that only makes a node cheaper from slowing its start. See journal/cold-starts.md. */
+/** Keeps work that only makes a node cheaper from slowing its start. See journal/decisions/cold-starts.md. */
 final class SpareTime {
     private static final long LOOK_NS = Duration.ofMillis(250).toNanos();
     private static final double MOST_BUSY = 0.6;

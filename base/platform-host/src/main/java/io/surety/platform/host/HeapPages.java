@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /**
  * Has Linux back the heap's free space with memory before the collector copies into it. On a virtual machine a fresh megabyte
- * can take over a millisecond, and in a pause every thread waits for that. See journal/ten-million-plugs.md.
+ * can take over a millisecond, and in a pause every thread waits for that. See journal/decisions/ten-million-plugs.md.
  */
 final class HeapPages {
     private static final Path MAPS = Path.of("/proc/self/maps");

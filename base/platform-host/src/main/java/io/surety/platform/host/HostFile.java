@@ -16,7 +16,7 @@ final class HostFile implements DiskFile {
     /** The JDK copies through a native buffer as large as the call, and each thread keeps its largest. */
     private static final int MAX_CALL_BYTES = 256 << 10;
 
-    /** The kernel would gather gigabytes and write them at once, and every log on the disk would wait. See journal/unforced-writes.md. */
+    /** The kernel would gather gigabytes and write them at once, and every log on the disk would wait. See journal/decisions/unforced-writes.md. */
     static final int MAX_UNFORCED_BYTES = 8 << 20;
 
     /** How bytes get to the channel. */

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lowers the priority of the JVM's compilers and marker for a moment. They are busiest just when a result is made, since
- * that is what sets them off. Lowered for good, they would leave a full node cold: see journal/the-close-traced.md.
+ * that is what sets them off. Lowered for good, they would leave a full node cold: see journal/decisions/the-close-traced.md.
  */
 final class JvmThreads {
     private static final Logger LOG = LoggerFactory.getLogger(JvmThreads.class);

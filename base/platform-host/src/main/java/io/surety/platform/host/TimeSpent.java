@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Logs what the node's cores did, forty times a second, by Linux's accounts. It runs only while milestones are logged,
  * since it takes a thirtieth of a core. Log them to learn whether late results waited for cores, disks or the collector
- * (journal/where-the-time-goes.md). Times are microseconds since the line before.
+ * (journal/measurements/where-the-time-goes.md). Times are microseconds since the line before.
  */
 public final class TimeSpent {
     /** Threads, by how the kernel's names for them begin. */

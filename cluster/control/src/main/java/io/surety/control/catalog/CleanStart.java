@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * The end of an MQTT session, which the map holds for a group that could not take it. See
- * journal/sessions-that-did-not-end.md.
+ * journal/bugs/sessions-that-did-not-end.md.
  */
 public record CleanStart(long client, long nonce, long token, long earliestMs, long latestMs) {
     /** In all groups together, since every change of the map carries their starts to every node. Each has up to three. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries that share a task's name, oldest first. Each is a whole task, with feeds of its own, and one slide divides it
- * from the next. Only the newest may still be warming up. See journal/revisions.md.
+ * from the next. Only the newest may still be warming up. See journal/decisions/revisions.md.
  */
 public record Revisions(List<TaskEntry> all) {
     public static Optional<Revisions> named(ClusterMap map, String name) {

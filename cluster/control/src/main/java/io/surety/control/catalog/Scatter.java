@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * Has parts trade replicas until any two nodes share few, so that the work of lost nodes falls on many others. A trade
  * is between like places in two parts, so each node leads, computes and stores as often as before. See
- * journal/scattered-replicas.md.
+ * journal/decisions/scattered-replicas.md.
  */
 final class Scatter {
     /** How many other parts each replica is offered to in a round, which bounds the controller's work. */

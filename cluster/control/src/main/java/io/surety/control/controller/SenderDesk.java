@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 
 /**
  * The controller's side of senders that declare their progress. It commits who is enrolled, keeps the progress in memory, and
- * tells partitions who is slowest. Used on the control replica's loop. See journal/declared-progress.md.
+ * tells partitions who is slowest. Used on the control replica's loop. See journal/decisions/declared-progress.md.
  */
 final class SenderDesk {
     private static final long TICK_MS = 250;

@@ -15,13 +15,13 @@ import java.util.stream.Stream;
  * Carries moves through, and starts those that must happen. A move has three steps, a survey or more apart: the new node
  * joins and fills, it takes the old one's place, and the old one deletes its copy. The last two each need every other
  * replica whole, unless the move makes up for a copy that is missing. A partition's new copy then has the missing one's vote
- * from the start: see journal/voting-before-filling.md.
+ * from the start: see journal/decisions/voting-before-filling.md.
  */
 final class Moves {
     /** Each comes from its own source, which is paced, so a node that fills several at once is whole sooner. */
     private static final int MISSING_COPIES_AT_ONCE = 4;
 
-    /** A new copy's snapshot stalls both ends. Many large ones at once make every node late: see journal/scattered-replicas.md. */
+    /** A new copy's snapshot stalls both ends. Many large ones at once make every node late: see journal/decisions/scattered-replicas.md. */
     private static final long BEGUN_HEAP_BYTES = 64 << 20;
 
     private Moves() {}

@@ -37,7 +37,7 @@ public final class StateEstimate {
     private static final double TREE_BYTES_PER_DISTINCT_VALUE = 30;
     private static final double SELECTED_BYTES_PER_READING = 1;
 
-    /** A group holds each value once, with its count. This is a day of 200 plugs: see journal/a-day-of-quantiles.md. */
+    /** A group holds each value once, with its count. This is a day of 200 plugs: see journal/decisions/a-day-of-quantiles.md. */
     private static final double SELECTED_BYTES_PER_LARGE_GROUP = 630e3;
 
     private static final String IF_NO_REPEATS = "    if values never repeat: up to ";
@@ -145,7 +145,7 @@ public final class StateEstimate {
         }
     }
 
-    /** Values repeat more in a larger fleet. This fits 400,000 to 40 million plugs: see journal/the-national-fleet.md. */
+    /** Values repeat more in a larger fleet. This fits 400,000 to 40 million plugs: see journal/decisions/the-national-fleet.md. */
     private double countsBytesASecond() {
         return rate * COUNTS_BYTES_PER_READING * Math.min(1, Math.pow(400_000 / rate, 0.58));
     }

@@ -22,7 +22,7 @@ public final class BackgroundPace {
     /** Results that stay slow for this long with no background work are slow for another reason. */
     private static final long LONGEST_STOP_MS = 30_000;
 
-    /** What copying costs in all, over the reading or writing that is timed. The rest is the network's: see journal/rebuilding-fast.md. */
+    /** What copying costs in all, over the reading or writing that is timed. The rest is the network's: see journal/decisions/rebuilding-fast.md. */
     private static final double COPY_COST_OVER_TIMED = 3;
 
     /** Copies too small to say what a byte costs. */

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 /**
  * Devices that lose a node together come back one by one, each beginning with about the second in which it lost it. The last
  * of them are too few to make a second short, so the rest of a crowd is expected while some keep coming. Used on the main
- * loop. See journal/latecomers.md.
+ * loop. See journal/decisions/latecomers.md.
  */
 final class Latecomers {
     /** Any fleet has a few devices that drop out by themselves. */

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells a webhook's standby how far its sender has got. The controller takes seconds to find a sender lost, and a committed
- * cursor is seconds old. Used on the main loop. See journal/a-standby-by-default.md.
+ * cursor is seconds old. Used on the main loop. See journal/decisions/a-standby-by-default.md.
  */
 public final class WebhookProgress {
     private static final Method<Long, Long> OWED_FROM =

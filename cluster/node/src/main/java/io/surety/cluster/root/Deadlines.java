@@ -31,7 +31,7 @@ record Deadlines(long closeAtMs, long estimateAtMs, long degradeAtMs, long withh
     /**
      * From when exact input that last moved at some time counts as stalled. If this result was closed and overdue by then, a
      * backlog is being worked off, and the longer that is, the longer a step may take. Estimates and withheld rows cost more than
-     * the exact answer, so they would keep a busy cluster from ever catching up. See journal/the-national-fleet.md.
+     * the exact answer, so they would keep a busy cluster from ever catching up. See journal/decisions/the-national-fleet.md.
      */
     long stalledAtMs(long movedAtMs) {
         long backlogMs = movedAtMs - Math.max(closeAtMs, withholdAtMs);

@@ -9,7 +9,7 @@ import io.surety.protocol.bytes.ByteWriter;
 
 /**
  * How far a group's memory can tell a resend from a new, equal message. A setback covers the messages of every connection
- * that was opened before it, since those may be bound at any later time. See journal/sessions-in-doubt.md.
+ * that was opened before it, since those may be bound at any later time. See journal/decisions/sessions-in-doubt.md.
  */
 final class Trust {
     private Setbacks noted = new Setbacks(0, 0, 0);

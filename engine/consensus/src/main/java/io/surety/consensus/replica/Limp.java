@@ -4,7 +4,7 @@ import io.surety.consensus.model.Message.Pulse;
 
 /**
  * Whether a follower is slower than its leader. A machine that is short of CPU looks well in the quiet part of every
- * second, so one pulse cannot tell. See journal/slow-machines-and-the-lead.md.
+ * second, so one pulse cannot tell. See journal/decisions/slow-machines-and-the-lead.md.
  */
 final class Limp {
     /** About ten seconds of beats. */

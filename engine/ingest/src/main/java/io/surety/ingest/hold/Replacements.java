@@ -12,7 +12,7 @@ import java.util.BitSet;
 
 /**
  * The keys that have stopped, and the new ones that may have taken their places, as numbers by slide. Partitions add theirs up
- * before they are matched, since a key's successor may be at another. See journal/replaced-keys.md.
+ * before they are matched, since a key's successor may be at another. See journal/decisions/replaced-keys.md.
  */
 public final class Replacements {
     public static final Replacements NONE =

@@ -13,7 +13,7 @@ import java.util.Arrays;
 
 /**
  * A counter for each value of one bucket, sliced by bit: plane p is a bitmap of the counters' bits p. So one operation on
- * words adds 64 counters, where {@link Pairs} take several for each value. See journal/counts-in-planes.md.
+ * words adds 64 counters, where {@link Pairs} take several for each value. See journal/decisions/counts-in-planes.md.
  */
 final class Planes {
     private static final int NARROWEST_BITS = 6;

@@ -40,7 +40,7 @@ public record GroupEstimate(
     /** Of the readings, while a threshold moves little. */
     public static final double INDEXED_SHARE = 1 / 8.0;
 
-    /** Its runs' directories and cursors. This and the next are measured: see journal/the-heap-of-an-index.md. */
+    /** Its runs' directories and cursors. This and the next are measured: see journal/bugs/the-heap-of-an-index.md. */
     private static final double INDEX_HEAP_PER_READING = 0.0125;
 
     /** The run that is being gathered, room to sort it, and a sample of each period. */

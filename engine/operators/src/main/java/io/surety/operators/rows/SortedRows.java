@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows in the order of their keys, packed in pages, with no index. Each search goes on from the last, so changes that come
- * in order pass through memory once, forwards. Others are only slower. See journal/rows-by-column.md.
+ * in order pass through memory once, forwards. Others are only slower. See journal/decisions/rows-by-column.md.
  */
 final class SortedRows {
     /**

@@ -19,7 +19,7 @@ import org.apache.calcite.sql.SqlNode;
 
 /**
  * Builds a local day from quarters of an hour, and a month from days, so that neither keeps its readings. Each level is an
- * inner task, whose rows are the exact parts of the next one's aggregates. See journal/local-days-and-months.md.
+ * inner task, whose rows are the exact parts of the next one's aggregates. See journal/decisions/local-days-and-months.md.
  */
 final class Panes {
     private static final long DAY_SECONDS = 86_400;

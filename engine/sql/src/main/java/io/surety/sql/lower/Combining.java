@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a plan over shuffled readings in two: a vertex that folds them before the shuffle, and a plan that gives the same
- * rows from its partial aggregates. See journal/shuffling-partial-aggregates.md.
+ * rows from its partial aggregates. See journal/decisions/shuffling-partial-aggregates.md.
  */
 final class Combining {
 

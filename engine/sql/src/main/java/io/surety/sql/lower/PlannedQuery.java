@@ -53,7 +53,7 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
 
     /**
      * The aggregations whose groups span partitions, and that either can be folded first or would bring their whole window to
-     * the control nodes. Others are cheaper merged there than shuffled: see journal/derived-streams.md.
+     * the control nodes. Others are cheaper merged there than shuffled: see journal/decisions/derived-streams.md.
      */
     private static Stream<WindowAggregation> toShuffle(QueryPlan plan) {
         List<WindowAggregation> windows =

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The closed blocks that resent rows are being looked up in. A few hundred rows in no order lie all over a block, so each such
- * batch would read most of it again. A block stays only while such batches keep coming. See journal/where-a-reading-goes.md.
+ * batch would read most of it again. A block stays only while such batches keep coming. See journal/measurements/where-a-reading-goes.md.
  */
 final class SearchedBlocks {
     private static final int MOST_IDLE_CLOSES = 2;

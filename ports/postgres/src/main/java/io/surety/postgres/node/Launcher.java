@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts the query process when it is needed, and again if it has ended. Queries have a process to themselves because
- * only then can the kernel hold them to a priority and a size, and a crash spare the node. See journal/postgresql.md.
+ * only then can the kernel hold them to a priority and a size, and a crash spare the node. See journal/decisions/postgresql.md.
  */
 final class Launcher {
     private static final Logger LOG = LoggerFactory.getLogger(Launcher.class);

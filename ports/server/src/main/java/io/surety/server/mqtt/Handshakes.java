@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 /**
  * Has a loop begin only a tick's worth of TLS handshakes between two looks at its sockets. With thousands begun at once,
  * every later step would wait seconds for its turn, and clients would give up on work that was nearly done. Each that waits
- * holds one of the port's connections. Used on the loop. See journal/latecomers.md.
+ * holds one of the port's connections. Used on the loop. See journal/decisions/latecomers.md.
  */
 final class Handshakes {
     private static final long SLICE_NS = TimeUnit.MILLISECONDS.toNanos(Ticks.TICK_MS);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has a busy loop look at its sockets only once a tick, since waking for a message costs more than reading it. Tasks still
- * run at once, and a quiet loop waits for nothing. See journal/mqtt-rounds.md.
+ * run at once, and a quiet loop waits for nothing. See journal/decisions/mqtt-rounds.md.
  */
 public final class Ticks implements IoHandler {
     /** A loop is busy once so many sockets have been ready within a tick. */

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /**
  * While a stream's requests overlap, has them saved together on a tick, since each batch that leaves alone wakes several
- * threads on each replica. A lone sender that waits for each reply never waits here. Thread-safe. See journal/text-on-a-tick.md.
+ * threads on each replica. A lone sender that waits for each reply never waits here. Thread-safe. See journal/decisions/text-on-a-tick.md.
  */
 public final class Crowds {
     /** A little over a leader's interval between entries, so that batches do not wait there again. */

@@ -41,7 +41,7 @@ public final class Merger {
     /** A batch that takes this long may be stuck, and holds up no other. */
     public static final Duration OVERDUE = Duration.ofMillis(200);
 
-    /** Batches at {@link Pace#UNHURRIED} leave once in so long. See journal/unhurried-devices.md. */
+    /** Batches at {@link Pace#UNHURRIED} leave once in so long. See journal/decisions/unhurried-devices.md. */
     public static final long UNHURRIED_MS = 100;
 
     /** So far into each such period: just after the MQTT loops have looked, and well after a close. */

@@ -6,7 +6,7 @@ import io.surety.protocol.bytes.ByteWriter;
 
 /**
  * A sum over the steps from each of a group's readings to its next. Readings expire in the order in which they entered, so
- * the last one to do each is enough to take a step away exactly as it was added. See journal/energy-aggregates.md.
+ * the last one to do each is enough to take a step away exactly as it was added. See journal/decisions/energy-aggregates.md.
  */
 public abstract sealed class Steps implements Restorable permits Increases, Integrals {
     final long gapMs;

@@ -1,2 +1,2 @@
-/** Finds the keys of a window's readings between two values, from sorted runs on disk. See journal/value-index.md. */
+/** Finds the keys of a window's readings between two values, from sorted runs on disk. See journal/decisions/value-index.md. */
 package io.surety.operators.keyed.index;

@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * Some hundred ascending values: their gaps and their counts, bit-packed, so close values take a few bits each. Changes are
- * appended after those, and the leaf is packed again only when their room is full. See journal/a-day-of-quantiles.md.
+ * appended after those, and the leaf is packed again only when their room is full. See journal/decisions/a-day-of-quantiles.md.
  */
 final class CountLeaf implements CountNode {
 

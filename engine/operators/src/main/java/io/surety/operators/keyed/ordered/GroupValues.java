@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /**
  * All of each group's values. A few thousand are cheaper to go through now and then than to keep in order, so they wait in a
- * queue. A group with more has a tree, until it is empty again. See journal/per-key-quantiles.md.
+ * queue. A group with more has a tree, until it is empty again. See journal/decisions/per-key-quantiles.md.
  */
 public final class GroupValues {
     public static final int LARGEST_CHUNK = 64;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A count for each group, sliced by bit: each tile of 1,024 groups has a plane for each bit of its counts. So a bitmap of
- * readings is added in a few operations, and an hour's counts take 12 bits. See journal/narrow-lanes.md.
+ * readings is added in a few operations, and an hour's counts take 12 bits. See journal/decisions/narrow-lanes.md.
  */
 final class Tally {
     /** Deeper counts are {@link #extraBytes}. */
