@@ -21,32 +21,20 @@
       <groupId>io.surety</groupId>
       <artifactId>surety-client</artifactId>
     </dependency>
-    <!-- Only for its text package, so that a record is read as a request is. The next four are what that uses. -->
+    <!-- So that a record is read as a request is. What only a node needs stays out of the plugin. -->
     <dependency>
       <groupId>io.surety</groupId>
-      <artifactId>surety-server</artifactId>
+      <artifactId>surety-text</artifactId>
       <exclusions>
         <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
+          <groupId>io.surety</groupId>
+          <artifactId>surety-api</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>io.surety</groupId>
+          <artifactId>surety-query</artifactId>
         </exclusion>
       </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>tools.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>

@@ -26,14 +26,8 @@
       <artifactId>surety-platform-host</artifactId>
     </dependency>
     <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-    </dependency>
-    <dependency>
-      <!-- For the names that zones had in the past, which the JDK lacks. -->
-      <groupId>joda-time</groupId>
-      <artifactId>joda-time</artifactId>
-      <version>2.15.1</version>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-text</artifactId>
     </dependency>
     <!-- For webhooks. The JDK's client tries only one of a host's addresses, and copies a body that it sends. -->
     <dependency>
@@ -44,10 +38,6 @@
     <dependency>
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

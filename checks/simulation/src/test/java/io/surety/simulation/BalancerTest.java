@@ -3,11 +3,11 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.NodeAddress;
-import io.surety.control.catalog.CatalogEdits;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
-import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.Part;
+import io.surety.control.catalog.edits.CatalogEdits;
+import io.surety.control.catalog.edits.NodeEdits;
 import io.surety.control.planning.Loads;
 import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;

@@ -9,12 +9,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.NodeAddress;
-import io.surety.control.catalog.CatalogEdits;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
+import io.surety.control.catalog.edits.CatalogEdits;
 import io.surety.control.planning.Loads;
 import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;

@@ -3,13 +3,13 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.NodeAddress;
-import io.surety.control.catalog.CatalogEdits;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
-import io.surety.control.catalog.Partitioning;
-import io.surety.control.catalog.SplitPlan;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.edits.CatalogEdits;
+import io.surety.control.catalog.edits.Partitioning;
+import io.surety.control.catalog.edits.SplitPlan;
 import io.surety.control.planning.Loads;
 import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;

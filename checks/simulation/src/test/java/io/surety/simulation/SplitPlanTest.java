@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
-import io.surety.control.catalog.SplitPlan;
+import io.surety.control.catalog.edits.SplitPlan;
 import io.surety.ingest.replica.Traffic;
 import io.surety.protocol.HashRange;
 import java.util.List;

@@ -3,13 +3,13 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.NodeAddress;
-import io.surety.control.catalog.CatalogEdits;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
-import io.surety.control.catalog.Mending;
-import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.edits.CatalogEdits;
+import io.surety.control.catalog.edits.NodeEdits;
+import io.surety.control.catalog.recovery.Mending;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Identity;
 import java.util.List;

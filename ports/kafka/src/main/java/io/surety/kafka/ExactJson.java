@@ -2,7 +2,7 @@ package io.surety.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.surety.server.text.TextReader;
+import io.surety.text.TextReader;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.surety.kafka;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
 import io.surety.client.Results;
-import io.surety.server.text.TextReader;
+import io.surety.text.TextReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

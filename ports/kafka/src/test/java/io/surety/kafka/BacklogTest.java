@@ -13,7 +13,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
-import io.surety.server.text.TextReader;
+import io.surety.text.TextReader;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;

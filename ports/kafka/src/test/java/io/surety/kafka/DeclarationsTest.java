@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdicts;
-import io.surety.server.text.TextReader;
+import io.surety.text.TextReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

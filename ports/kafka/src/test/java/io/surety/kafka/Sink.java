@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
-import io.surety.server.text.TextReader;
+import io.surety.text.TextReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.surety.cli;
 
 import io.surety.api.Applied;
 import io.surety.query.Json;
-import io.surety.server.text.Decoding;
+import io.surety.text.Decoding;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.surety.cli;
 
 import io.surety.cli.ingest.Source;
-import io.surety.server.text.TextOptions;
-import io.surety.server.text.TextReader;
+import io.surety.text.TextOptions;
+import io.surety.text.TextReader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;

@@ -30,7 +30,7 @@ public record Attendance(SortedMap<String, Long> downSince, NavigableSet<String>
         return new Attendance(since, cold);
     }
 
-    Attendance withCold(String node) {
+    public Attendance withCold(String node) {
         NavigableSet<String> more = new TreeSet<>(cold);
         more.add(node);
         return new Attendance(downSince, more);

@@ -36,7 +36,7 @@ public record Backups(
         doubts = Objects.requireNonNullElse(doubts, List.of());
     }
 
-    Backups(List<Gap> gaps, List<Doubt> doubts) {
+    public Backups(List<Gap> gaps, List<Doubt> doubts) {
         this(List.of(), gaps, new TreeMap<>(), List.of(), doubts);
     }
 
@@ -154,7 +154,7 @@ public record Backups(
     }
 
     /** A derived stream that starts later lacks what the streams behind it lack, and may read suspect results. */
-    static void inheritGaps(Draft draft, StreamEntry derived) {
+    public static void inheritGaps(Draft draft, StreamEntry derived) {
         ClusterMap map = draft.map();
         Backups before = map.backups();
         Stream<Gap> suspect = new Graph(map)
@@ -180,7 +180,7 @@ public record Backups(
     }
 
     /** Ends a table's doubts after the present second, in which its rows may only just have come. */
-    static void confirm(Draft draft, StreamEntry table) {
+    public static void confirm(Draft draft, StreamEntry table) {
         Backups before = draft.map().backups();
         if (before.gaps.stream().noneMatch(gap -> gap.doubts(table))) {
             return;
@@ -190,14 +190,14 @@ public record Backups(
         draft.record("took table " + table.name() + " to be whole again", "requested");
     }
 
-    static void waiveThePast(Draft draft) {
+    public static void waiveThePast(Draft draft) {
         ClusterMap map = draft.map();
         SortedMap<Long, Long> due = new TreeMap<>();
         map.startedStreams().forEach(stream -> due.put(stream.id(), draft.dueThrough(stream)));
         draft.put(map.backups().withRecovery(due, map.backups().recovering));
     }
 
-    static void setRecovering(Draft draft, List<String> groups) {
+    public static void setRecovering(Draft draft, List<String> groups) {
         Backups before = draft.map().backups();
         draft.put(before.withRecovery(before.waived, groups));
     }
@@ -227,7 +227,7 @@ public record Backups(
     }
 
     /** Under a replay, partitions would otherwise never all be captured at one time of the clock. */
-    static void requireClocksMayMove(Draft draft) {
+    public static void requireClocksMayMove(Draft draft) {
         if (draft.map().backups().pins.stream()
                 .anyMatch(pin -> !pin.renewed && !pin.isOlderThan(CLOCKS_WAIT_MS, draft))) {
             throw SuretyException.unavailable("a backup is taking its snapshots");

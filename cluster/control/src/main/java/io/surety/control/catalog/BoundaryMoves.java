@@ -1,6 +1,7 @@
 package io.surety.control.catalog;
 
 import io.surety.api.Redundancy;
+import io.surety.control.catalog.placement.Placer;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.counts.BucketLoad;
 import io.surety.operators.counts.ValueRange;

@@ -2,6 +2,7 @@ package io.surety.control.catalog;
 
 import io.surety.api.Applied;
 import io.surety.api.Ticket;
+import io.surety.control.catalog.edits.Request;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ExpiredTicket;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ public record CatalogHistory(
     }
 
     /** Empty if the request, which was made after the given version, has not been carried out. */
-    Optional<Receipt> receiptOf(long requestId, long madeAfter) {
+    public Optional<Receipt> receiptOf(long requestId, long madeAfter) {
         Optional<Receipt> found = receipts.stream()
                 .filter(receipt -> receipt.requestId == requestId)
                 .findFirst();
@@ -78,7 +79,7 @@ public record CatalogHistory(
     }
 
     /** Every change that users have made to streams and tasks since a version. */
-    Applied changesAfter(long since) {
+    public Applied changesAfter(long since) {
         requireAllAfter(since);
         List<Applied> later = receipts.stream()
                 .filter(receipt -> receipt.version > since)

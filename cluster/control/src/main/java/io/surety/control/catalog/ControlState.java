@@ -141,12 +141,12 @@ public record ControlState(
                 webhooks.stream().map(WebhookEntry::definition).toList());
     }
 
-    ControlState withMarks(SortedMap<String, Mark> others) {
+    public ControlState withMarks(SortedMap<String, Mark> others) {
         return new ControlState(version, map, clocks, others, attendance, settled, closed, webhooks);
     }
 
     /** With another cluster's nodes, on whose disks nothing has been seen yet. */
-    ControlState with(ClusterMap other) {
+    public ControlState with(ClusterMap other) {
         return new ControlState(version, other, clocks, marks, Attendance.FULL, settled, new TreeMap<>(), webhooks);
     }
 
@@ -170,7 +170,7 @@ public record ControlState(
     }
 
     /** Only an entry of this very state is sure to have a mark. */
-    Mark markOf(FeedId feed) {
+    public Mark markOf(FeedId feed) {
         return Objects.requireNonNull(marks.get(feed.family()), feed::family);
     }
 
@@ -226,7 +226,7 @@ public record ControlState(
     }
 
     /** The same, even if that slide has been given up since, or is another partition's. */
-    long everClosed(StreamEntry stream, PartitionEntry partition, Map<Long, Long> decidedClosed) {
+    public long everClosed(StreamEntry stream, PartitionEntry partition, Map<Long, Long> decidedClosed) {
         long closed = closed().getOrDefault(stream.id(), Long.MIN_VALUE);
         for (CountsEntry counts : stream.counts()) {
             long safe = markOf(FeedId.counts(counts.id(), 0)).safe();

@@ -55,7 +55,7 @@ public record CountsEntry(
     /** The boundaries of the slides (after, through]. No two layouts start at the same slide. */
     public record Layout(long after, long through, List<ValueRange> values) {}
 
-    static CountsEntry of(long id, Measure measure, long start, List<Range> ranges) {
+    public static CountsEntry of(long id, Measure measure, long start, List<Range> ranges) {
         return new CountsEntry(
                 id,
                 measure,
@@ -78,7 +78,7 @@ public record CountsEntry(
     }
 
     /** @param end Long.MAX_VALUE for none */
-    CountsEntry neededAs(Standing highest, long end) {
+    public CountsEntry neededAs(Standing highest, long end) {
         return new CountsEntry(
                 id,
                 measure,

@@ -54,7 +54,7 @@ public final class Doubts {
     }
 
     /** Does nothing unless it is a table. It has every change from before the given second. */
-    static void noteRestored(Draft draft, StreamEntry stream, long wholeBefore) {
+    public static void noteRestored(Draft draft, StreamEntry stream, long wholeBefore) {
         if (stream.schema().ofTable()) {
             long to = Math.max(wholeBefore + 1, stream.reachAt(draft.clockMs(stream)));
             add(draft, new Doubt(stream.id(), Cause.RESTORED_TABLE, wholeBefore, to, null, false, draft.version()));
@@ -62,7 +62,7 @@ public final class Doubts {
     }
 
     /** Takes a removal after which the control log may lack results that were published. */
-    static void noteLostDecisions(Draft draft) {
+    public static void noteLostDecisions(Draft draft) {
         ClusterMap map = draft.map();
         for (TaskEntry task : map.tasks()) {
             if (task.first() != null) {
@@ -127,7 +127,7 @@ public final class Doubts {
      *
      * @param saidAfter the version that the user had seen
      */
-    static void confirm(Draft draft, StreamEntry stream, long saidAfter) {
+    public static void confirm(Draft draft, StreamEntry stream, long saidAfter) {
         List<Doubt> all = draft.map().backups().doubts();
         List<Doubt> ended = all.stream()
                 .filter(doubt -> doubt.subject() == stream.id() && (doubt.cause() == Cause.STOP || isOpen(doubt)))
@@ -152,7 +152,7 @@ public final class Doubts {
         return doubt.cause() == Cause.RESTORED_TABLE && doubt.through() == null;
     }
 
-    static List<StreamEntry> sourcesIn(ClusterMap map) {
+    public static List<StreamEntry> sourcesIn(ClusterMap map) {
         return map.startedStreams().stream().filter(stream -> !stream.derived()).toList();
     }
 

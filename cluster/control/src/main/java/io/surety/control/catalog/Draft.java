@@ -165,11 +165,11 @@ public final class Draft {
         }
     }
 
-    void interruptLoads() {
+    public void interruptLoads() {
         clocks.replaceAll((_, clock) -> clock.interrupted());
     }
 
-    void skipVersionsThrough(long heard) {
+    public void skipVersionsThrough(long heard) {
         version = Math.max(version, heard + 1);
     }
 
@@ -178,7 +178,7 @@ public final class Draft {
         enrolments.add(enrolment);
     }
 
-    boolean has(NodeAddress node) {
+    public boolean has(NodeAddress node) {
         return node.equals(nodes.get(node.id()));
     }
 
@@ -201,27 +201,27 @@ public final class Draft {
         }
     }
 
-    void put(VertexEntry vertex) {
+    public void put(VertexEntry vertex) {
         vertices.put(vertex.id(), vertex);
     }
 
-    void put(WebhookEntry webhook) {
+    public void put(WebhookEntry webhook) {
         WebhookEntry before = webhooks.put(webhook.name(), webhook);
         if (before == null || !before.definition().equals(webhook.definition())) {
             catalogChanged();
         }
     }
 
-    void removeWebhook(String name) {
+    public void removeWebhook(String name) {
         webhooks.remove(name);
         catalogChanged();
     }
 
-    List<WebhookEntry> webhooks() {
+    public List<WebhookEntry> webhooks() {
         return List.copyOf(webhooks.values());
     }
 
-    Optional<WebhookEntry> webhook(String name) {
+    public Optional<WebhookEntry> webhook(String name) {
         return Optional.ofNullable(webhooks.get(name));
     }
 
@@ -229,12 +229,12 @@ public final class Draft {
         kept = entry;
     }
 
-    void put(Backups changed) {
+    public void put(Backups changed) {
         backups = changed;
     }
 
     /** For a cluster that takes over another's streams and tasks. */
-    void skipIdsThrough(long id) {
+    public void skipIdsThrough(long id) {
         lastId = Math.max(lastId, id);
     }
 
@@ -264,7 +264,7 @@ public final class Draft {
         }
     }
 
-    void keep(CatalogHistory.Receipt receipt) {
+    public void keep(CatalogHistory.Receipt receipt) {
         history = history.with(receipt);
     }
 
@@ -284,7 +284,7 @@ public final class Draft {
         pushedBack.compute(streamId, (_, _) -> cause);
     }
 
-    void setRedundancy(Redundancy wanted) {
+    public void setRedundancy(Redundancy wanted) {
         redundancy = wanted;
     }
 
@@ -314,7 +314,7 @@ public final class Draft {
         sizes = byNode;
     }
 
-    NodeSize leastSize(List<NodeAddress> some) {
+    public NodeSize leastSize(List<NodeAddress> some) {
         return NodeSize.leastOf(some, sizes);
     }
 
@@ -344,7 +344,7 @@ public final class Draft {
         dropUnusedMarks();
     }
 
-    void removeVertex(long id) {
+    public void removeVertex(long id) {
         vertices.remove(id);
         dropUnusedMarks();
     }
@@ -358,7 +358,7 @@ public final class Draft {
         return withClocks().dueThrough(stream, clockMs(stream));
     }
 
-    ManualClock manualClock(long streamId) {
+    public ManualClock manualClock(long streamId) {
         return withClocks().manualClock(streamId);
     }
 
@@ -372,13 +372,13 @@ public final class Draft {
         return base.settled().getOrDefault(stream.id(), Long.MIN_VALUE);
     }
 
-    void setClock(long streamId, ManualClock clock) {
+    public void setClock(long streamId, ManualClock clock) {
         clocks.put(streamId, clock);
         shareClock(Objects.requireNonNull(streams.get(streamId)));
     }
 
     /** Gives a stream's manual clock, if it has one, to the derived streams that follow it. */
-    void shareClock(StreamEntry leader) {
+    public void shareClock(StreamEntry leader) {
         ManualClock clock = clocks.get(leader.id());
         for (StreamEntry stream : streams.values()) {
             StreamDefinition.Derivation derivation = stream.definition().derivation();
@@ -389,7 +389,7 @@ public final class Draft {
     }
 
     /** The state that it was drafted on, at the same version, without what it has deleted. */
-    ControlState pruned() {
+    public ControlState pruned() {
         SortedMap<Long, Long> settled = new TreeMap<>(base.settled());
         settled.keySet().retainAll(streams.keySet());
         return new ControlState(
@@ -403,7 +403,7 @@ public final class Draft {
                 base.webhooks());
     }
 
-    boolean hasMark(FeedId feed) {
+    public boolean hasMark(FeedId feed) {
         return marks.containsKey(feed.family());
     }
 
@@ -420,16 +420,16 @@ public final class Draft {
     }
 
     /** See {@link Resumption#decided}. */
-    void setLastDecided(SortedMap<String, Long> byFamily) {
+    public void setLastDecided(SortedMap<String, Long> byFamily) {
         lastDecided = byFamily;
     }
 
     /** How far in the past the live tasks that it adds begin, if their input reaches there. */
-    long backfillSlides() {
+    public long backfillSlides() {
         return backfillSlides;
     }
 
-    void setBackfillSlides(long slides) {
+    public void setBackfillSlides(long slides) {
         backfillSlides = slides;
     }
 
@@ -441,7 +441,7 @@ public final class Draft {
     }
 
     /** Has a family's replicas compute the slides past one, where they lack them. */
-    void lowerSafeMark(FeedId feed, long safe) {
+    public void lowerSafeMark(FeedId feed, long safe) {
         marks.computeIfPresent(feed.family(), (_, old) -> new Mark(old.floor(), Math.min(old.safe(), safe)));
     }
 
@@ -460,7 +460,7 @@ public final class Draft {
         history = history.changedAt(version());
     }
 
-    void dropUnusedMarks() {
+    public void dropUnusedMarks() {
         marks.keySet().retainAll(map().feeds().stream().map(FeedId::family).collect(Collectors.toSet()));
     }
 

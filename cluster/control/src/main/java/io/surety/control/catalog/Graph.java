@@ -98,7 +98,7 @@ public record Graph(ClusterMap map) {
                 .toList();
     }
 
-    Stream<TaskEntry> revisionsOf(String name) {
+    public Stream<TaskEntry> revisionsOf(String name) {
         return map.tasks().stream().filter(task -> task.name().equals(name));
     }
 

@@ -1,5 +1,7 @@
 package io.surety.control.catalog;
 
+import io.surety.control.catalog.placement.Placer;
+
 /**
  * The group that keeps refused messages. A cluster has none until it must keep one.
  *

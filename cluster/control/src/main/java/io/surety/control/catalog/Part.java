@@ -25,7 +25,7 @@ public record Part(Kind kind, String name, @Nullable String group, String title,
         PARTITION,
         RANGE;
 
-        int copies(Redundancy redundancy) {
+        public int copies(Redundancy redundancy) {
             return this == RANGE ? Redundancy.OWNERS : redundancy.voters();
         }
     }

@@ -53,7 +53,7 @@ public record PartitionEntry(
         return new PartitionEntry(number, keys, newPlacement, version, parent, after, through);
     }
 
-    PartitionEntry withSlides(long newAfter, long newThrough) {
+    public PartitionEntry withSlides(long newAfter, long newThrough) {
         return new PartitionEntry(number, keys, placement, version, parent, newAfter, newThrough);
     }
 }

@@ -113,7 +113,7 @@ public record Revisions(List<TaskEntry> all) {
     }
 
     /** The slide up to which a started task's results cannot be read by a new task, if it has any so early. */
-    long unreadableThrough(Draft draft) {
+    public long unreadableThrough(Draft draft) {
         return expiredThrough(oldestReadable(), draft::markOf);
     }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.api.MqttSessions.Setbacks;
+import io.surety.control.catalog.placement.Placer;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;

@@ -327,7 +327,7 @@ public record StreamEntry(
     }
 
     /** This derived stream, about to start, with the lateness that each slide has in its clock's stream. */
-    StreamEntry withTermsOf(StreamEntry clock) {
+    public StreamEntry withTermsOf(StreamEntry clock) {
         List<Terms> followed = clock.rateLimits.stream()
                 .map(terms -> {
                     Timing timing = Objects.requireNonNull(terms.timing());
@@ -352,7 +352,7 @@ public record StreamEntry(
     }
 
     /** Every partition has committed its first changes, and no slide past {@code inUse} needs the earlier terms. */
-    StreamEntry withAdoptions(int changes, long inUse) {
+    public StreamEntry withAdoptions(int changes, long inUse) {
         List<Long> slides = new ArrayList<>(adoptedFrom);
         while (forgotten() + slides.size() < changes) {
             long after = slides.isEmpty() ? inUse : Math.max(inUse, slides.getLast());
@@ -362,7 +362,7 @@ public record StreamEntry(
     }
 
     /** A slide that has ended by now and comes before the change's first is the backfill's. */
-    StreamEntry goingLive(long nowMs, long fromSlide) {
+    public StreamEntry goingLive(long nowMs, long fromSlide) {
         Live live = new Live(nowMs, Math.min(fromSlide, StreamSchema.slideOf(nowMs)));
         return withStart(new Start(origin(), Objects.requireNonNull(start).version, live));
     }

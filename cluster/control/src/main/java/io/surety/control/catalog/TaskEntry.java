@@ -1,6 +1,7 @@
 package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.surety.control.catalog.edits.Queries;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;
@@ -38,7 +39,7 @@ public record TaskEntry(
     }
 
     /** One that has yet to start. */
-    static TaskEntry of(long id, TaskDefinition definition, long streamId, Bounds bounds, Standing standing) {
+    public static TaskEntry of(long id, TaskDefinition definition, long streamId, Bounds bounds, Standing standing) {
         return new TaskEntry(
                 id,
                 definition.withFrom(null),
@@ -71,7 +72,7 @@ public record TaskEntry(
                 tenure);
     }
 
-    TaskEntry startingAt(long windowEnd, List<Long> countsIds) {
+    public TaskEntry startingAt(long windowEnd, List<Long> countsIds) {
         return new TaskEntry(
                 id,
                 definition,
@@ -86,7 +87,7 @@ public record TaskEntry(
                 tenure);
     }
 
-    TaskEntry withStanding(Standing other) {
+    public TaskEntry withStanding(Standing other) {
         return new TaskEntry(
                 id,
                 definition,
@@ -101,7 +102,7 @@ public record TaskEntry(
                 tenure);
     }
 
-    TaskEntry withReadersPriority(@Nullable Integer priority) {
+    public TaskEntry withReadersPriority(@Nullable Integer priority) {
         return new TaskEntry(
                 id,
                 definition,
@@ -131,7 +132,7 @@ public record TaskEntry(
                 tenure);
     }
 
-    TaskEntry withTenure(Tenure other) {
+    public TaskEntry withTenure(Tenure other) {
         return new TaskEntry(
                 id,
                 definition,
@@ -147,7 +148,7 @@ public record TaskEntry(
     }
 
     /** Null lets it go on for ever. */
-    TaskEntry endingAt(@Nullable Long slide) {
+    public TaskEntry endingAt(@Nullable Long slide) {
         Bounds other = new Bounds(bounds.from(), bounds.pastThrough(), slide);
         return new TaskEntry(
                 id,
@@ -163,7 +164,7 @@ public record TaskEntry(
                 tenure);
     }
 
-    Tenure place() {
+    public Tenure place() {
         return tenure == null ? new Tenure(id, null, Long.MIN_VALUE, false) : tenure;
     }
 

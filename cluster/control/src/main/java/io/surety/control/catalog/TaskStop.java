@@ -15,7 +15,7 @@ public record TaskStop(long after, String cause) {
     }
 
     /** Such a stop is for the plan, so it holds for whichever task has taken that over. */
-    static void carryLasting(ClusterMap old, Draft draft) {
+    public static void carryLasting(ClusterMap old, Draft draft) {
         ClusterMap map = draft.map();
         old.stopped()
                 .forEach((id, stop) -> old.task(id)

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Tenure(
         long taskId, @Nullable Long taskFirst, @Nullable Long after, boolean retired) {
-    Tenure following(long slide) {
+    public Tenure following(long slide) {
         return new Tenure(taskId, taskFirst, slide, retired);
     }
 
-    Tenure over() {
+    public Tenure over() {
         return new Tenure(taskId, taskFirst, after, true);
     }
 }

@@ -38,7 +38,7 @@ public record WebhookEntry(Webhooks.Duty duty, String node) {
     }
 
     /** The sender, and then the others that could be. Turns run from the last member, which is the least likely to be the controller. */
-    List<String> inTurn(ClusterMap map, Attendance attendance) {
+    public List<String> inTurn(ClusterMap map, Attendance attendance) {
         List<String> all = new ArrayList<>(
                 map.nodes().reversed().stream().map(NodeAddress::id).toList());
         Collections.rotate(all, -Math.max(0, all.indexOf(node)));
@@ -49,12 +49,12 @@ public record WebhookEntry(Webhooks.Duty duty, String node) {
         return able.isEmpty() ? all : able;
     }
 
-    WebhookEntry at(Webhooks.Cursor cursor, String newNode) {
+    public WebhookEntry at(Webhooks.Cursor cursor, String newNode) {
         return new WebhookEntry(duty.at(cursor), newNode);
     }
 
     /** Its next generation, which goes on with every row. */
-    WebhookEntry renewed(Draft draft) {
+    public WebhookEntry renewed(Draft draft) {
         Webhooks.Cursor next = new Webhooks.Cursor(
                 duty.cursor().owedFrom(), false, duty.cursor().missed(), null);
         return new WebhookEntry(
@@ -64,7 +64,7 @@ public record WebhookEntry(Webhooks.Duty duty, String node) {
     }
 
     /** In a restored cluster it starts with every row, since its receiver may hold later ones from the old cluster. */
-    WebhookEntry restored() {
+    public WebhookEntry restored() {
         return at(Webhooks.Cursor.before(duty.cursor().owedFrom()), "");
     }
 }

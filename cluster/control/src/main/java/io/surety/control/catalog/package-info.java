@@ -1,2 +1,2 @@
-/** The controller's state, and the pure functions that change it. */
+/** The controller's state. The packages below hold the pure functions that change it. */
 package io.surety.control.catalog;

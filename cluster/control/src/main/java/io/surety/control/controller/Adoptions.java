@@ -1,8 +1,8 @@
 package io.surety.control.controller;
 
-import io.surety.control.catalog.CatalogEdits;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.edits.CatalogEdits;
 import io.surety.control.view.PartitionSync;
 import io.surety.mesh.Async;
 import io.surety.mesh.Links;

@@ -8,7 +8,7 @@ import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.VertexEntry;
-import io.surety.control.catalog.VertexStarts;
+import io.surety.control.catalog.edits.VertexStarts;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.StreamDefinition;

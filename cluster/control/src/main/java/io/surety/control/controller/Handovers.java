@@ -2,10 +2,10 @@ package io.surety.control.controller;
 
 import io.surety.control.ControlMachine;
 import io.surety.control.catalog.Draft;
-import io.surety.control.catalog.RevisionEdits;
 import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.edits.RevisionEdits;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;
 import io.surety.platform.Loop;

@@ -1,8 +1,8 @@
 package io.surety.control.controller;
 
 import io.surety.control.catalog.ClusterMap;
-import io.surety.control.catalog.SplitPlan;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.edits.SplitPlan;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.load.NodeLoad;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package io.surety.control.removal;
 
 import io.surety.control.ControlCalls;
-import io.surety.control.catalog.CarriedMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
-import io.surety.control.catalog.Mending;
-import io.surety.control.catalog.NodeEdits;
-import io.surety.control.catalog.WebhookEdits;
+import io.surety.control.catalog.edits.NodeEdits;
+import io.surety.control.catalog.edits.WebhookEdits;
+import io.surety.control.catalog.recovery.CarriedMap;
+import io.surety.control.catalog.recovery.Mending;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;

@@ -5,7 +5,7 @@ import io.surety.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
 /** Wakes a root at the earliest moment that it has found to be still ahead. */
-final class Alarm {
+public final class Alarm {
     private final ClusterClock clock;
     private final Loop loop;
     private final Runnable wake;
@@ -18,12 +18,12 @@ final class Alarm {
         this.wake = wake;
     }
 
-    long nowMs() {
+    public long nowMs() {
         return clock.nowMs();
     }
 
     /** Whether a moment has come. If not, the root is woken then, or earlier. */
-    boolean hasCome(long atMs) {
+    public boolean hasCome(long atMs) {
         long nowMs = clock.nowMs();
         if (nowMs >= atMs) {
             return true;
@@ -41,7 +41,7 @@ final class Alarm {
         return false;
     }
 
-    void ring() {
+    public void ring() {
         wake.run();
     }
 }

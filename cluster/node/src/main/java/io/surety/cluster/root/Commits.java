@@ -1,5 +1,6 @@
 package io.surety.cluster.root;
 
+import io.surety.cluster.contract.Interruptions;
 import io.surety.control.ControlCalls;
 import io.surety.control.ControlMachine;
 import io.surety.control.controller.ControlReplica;

@@ -11,13 +11,13 @@ import java.math.BigDecimal;
  * @param below at least as many as the present readings under the value
  * @param atMost at most as many as the present readings up to the value
  */
-record RankEvidence(long value, long below, long atMost, long present, long maxMissing) {
+public record RankEvidence(long value, long below, long atMost, long present, long maxMissing) {
     static RankEvidence of(RangeCalls.Ranked found, long present, long maxMissing) {
         return new RankEvidence(found.value(), found.below(), found.atMost(), present, maxMissing);
     }
 
     /** The proven rank error of the value as a quantile; 0 where a tie absorbs whatever is missing. */
-    double error(BigDecimal quantile) {
+    public double error(BigDecimal quantile) {
         return present < 1
                 ? Double.POSITIVE_INFINITY
                 : new RankBounds(quantile, present, maxMissing).errorWithin(below, atMost);

@@ -2,6 +2,8 @@ package io.surety.cluster.root;
 
 import io.surety.api.Achieved;
 import io.surety.api.ClusterStatus;
+import io.surety.cluster.contract.Interruptions;
+import io.surety.cluster.contract.RecentLabels;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ClusterMap;

@@ -9,8 +9,8 @@ import java.util.TreeMap;
  * How many rows one partition has said it has, by slide. It may be ahead of the decided results, and a header must keep
  * its count as of that header's own result: the next root works out coverage from it.
  */
-final class RowCounts {
-    static final long UNKNOWN = -1;
+public final class RowCounts {
+    public static final long UNKNOWN = -1;
 
     /** The oldest are the next to be needed, so a partition that is further ahead than this skips some. */
     private static final int MAX_KEPT = 64;

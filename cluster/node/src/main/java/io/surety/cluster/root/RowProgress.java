@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How far each partition has come with a task's rows, by its quickest replica, and how many rows it has. */
-final class RowProgress {
+public final class RowProgress {
 
     private final NodeServices services;
     private final Loop loop;
@@ -174,7 +174,7 @@ final class RowProgress {
     }
 
     /** The counts to keep with a result that has all its rows. */
-    ResultHeader.Coverage completeAt(TaskEntry task, long slide) {
+    public ResultHeader.Coverage completeAt(TaskEntry task, long slide) {
         List<Long> counts = byNumber(followed -> followed.counts.at(slide, task.plan()), UNKNOWN);
         return ResultHeader.Coverage.of(
                 List.of(),
@@ -200,12 +200,12 @@ final class RowProgress {
 
     /** The rows that a partition has last reported, or else its nearest ancestor that has. */
     @Nullable
-    Inherited lastKnown(int partition) {
+    public Inherited lastKnown(int partition) {
         Followed followed = partitions.get(partition);
         return followed == null ? null : followed.legacy();
     }
 
-    String waitingFor(long slide) {
+    public String waitingFor(long slide) {
         return "the rows of partition "
                 + laggards(slide)
                         .limit(5)
@@ -217,7 +217,7 @@ final class RowProgress {
     }
 
     /** When the most stubborn of the partitions that lack a slide last moved. */
-    long laggardsProgressedAtMs(long slide) {
+    public long laggardsProgressedAtMs(long slide) {
         return laggards(slide)
                 .mapToLong(followed -> followed.progressedAtMs)
                 .min()
@@ -225,7 +225,7 @@ final class RowProgress {
     }
 
     /** What a result would have if it were decided now; empty if some partition cannot say. */
-    CompletableFuture<Optional<Tally>> tallyAt(long slide, boolean countsReadings, long patienceMs) {
+    public CompletableFuture<Optional<Tally>> tallyAt(long slide, boolean countsReadings, long patienceMs) {
         List<ResultHeader.Withheld> withheld = laggards(slide)
                 .map(followed -> new ResultHeader.Withheld(followed.entry.number(), followed.entry.keys()))
                 .toList();

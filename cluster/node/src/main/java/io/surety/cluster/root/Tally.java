@@ -3,9 +3,9 @@ package io.surety.cluster.root;
 import io.surety.control.ResultHeader;
 
 /** Which partitions' rows a result has, and the readings of its newest slide there, if those were counted. */
-record Tally(ResultHeader.Coverage coverage, long slideReadings) {
+public record Tally(ResultHeader.Coverage coverage, long slideReadings) {
     /** As a header with nothing else in it. */
-    byte[] encode() {
+    public byte[] encode() {
         return new ResultHeader(0, 0, 0, "", coverage, null, slideReadings).encode();
     }
 

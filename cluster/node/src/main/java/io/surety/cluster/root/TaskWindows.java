@@ -17,15 +17,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The windows that one task's global aggregates come from. Under a plan with a fault, they fail every result. */
-record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
+public record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
     /** In place of 0, where a missing reading cannot move the answer, but could make the query fail. */
     private static final double LEAST_ERROR = 1e-9;
 
-    WindowSeries of(GlobalWindow window) {
+    public WindowSeries of(GlobalWindow window) {
         return Objects.requireNonNull(series.get(window));
     }
 
-    WindowSeries slowest() {
+    public WindowSeries slowest() {
         return series.values().stream()
                 .min(Comparator.comparingLong(WindowSeries::newest))
                 .orElseThrow();
@@ -64,7 +64,7 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
     }
 
     /** The globals as far as they can be seen now; empty if nothing is proven about one of them. */
-    CompletableFuture<Optional<Globals>> estimate(Loop loop, StreamEntry stream, long slide) {
+    public CompletableFuture<Optional<Globals>> estimate(Loop loop, StreamEntry stream, long slide) {
         if (plan.fault() != null) {
             return CompletableFuture.completedFuture(Optional.empty());
         }

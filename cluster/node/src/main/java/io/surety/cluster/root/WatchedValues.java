@@ -13,14 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The values that tasks hold in place of one window's quantiles. Finds where each stands at every new slide. */
-final class WatchedValues {
+public final class WatchedValues {
     /** Each slide costs the owners one more move of their trees, so a long backlog is left exact. */
     private static final int MAX_SLIDES = 16;
 
     private final Map<Long, List<Long>> byTask = new TreeMap<>();
 
     /** Replaces a task's values. */
-    void watch(long taskId, List<Long> values) {
+    public void watch(long taskId, List<Long> values) {
         byTask.put(taskId, values);
     }
 

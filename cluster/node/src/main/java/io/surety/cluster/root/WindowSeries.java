@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Finds one window's exact quantiles, slide after slide, for all the tasks that use it. The owners' totals give the
  * ranks, and a {@link RankSearch} gives each one's value.
  */
-final class WindowSeries {
+public final class WindowSeries {
     private static final int MAX_SUMMARIES_AHEAD = 8_192;
     private static final int KEPT_WHEN_SHORT = 1_024;
     private static final long LEAST_TURN_MS = 1_000;
@@ -106,11 +106,11 @@ final class WindowSeries {
         busy = false;
     }
 
-    WatchedValues watched() {
+    public WatchedValues watched() {
         return watched;
     }
 
-    long progressedAtMs() {
+    public long progressedAtMs() {
         return progressedAtMs;
     }
 
@@ -123,7 +123,7 @@ final class WindowSeries {
         return known.throughFrom(decided);
     }
 
-    WindowSummary at(long slide) {
+    public WindowSummary at(long slide) {
         return known.at(slide);
     }
 
@@ -175,7 +175,7 @@ final class WindowSeries {
         onProgress.run();
     }
 
-    String waitingFor() {
+    public String waitingFor() {
         for (int range = 0; range < asked.size(); range++) {
             if (asked.get(range).state() != Future.State.SUCCESS) {
                 return "the counts of value range " + range + " on "

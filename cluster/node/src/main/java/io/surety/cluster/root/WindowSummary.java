@@ -17,7 +17,7 @@ import java.util.function.Function;
  * @param quantiles empty while the window is
  * @param watched where the values stand that tasks hold in place of quantiles
  */
-record WindowSummary(
+public record WindowSummary(
         long count,
         BigInteger sum,
         long failures,

@@ -1,2 +1,2 @@
-/** Finds global ranks, and decides and labels results. */
+/** Finds global ranks, and decides results. */
 package io.surety.cluster.root;

@@ -4,7 +4,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.wire.Frame;
-import io.surety.server.text.Chunk;
+import io.surety.text.Chunk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -6,7 +6,7 @@ import io.netty.channel.EventLoop;
 import io.surety.api.Gateway;
 import io.surety.api.StreamsView;
 import io.surety.server.request.Arrival;
-import io.surety.server.text.MessageReader;
+import io.surety.text.MessageReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.surety.cli.ingest;
 
 import io.surety.protocol.SuretyException;
-import io.surety.server.text.Chunk;
-import io.surety.server.text.Gzip;
-import io.surety.server.text.TextReader;
-import io.surety.server.text.TextSeries;
+import io.surety.text.Chunk;
+import io.surety.text.Gzip;
+import io.surety.text.TextReader;
+import io.surety.text.TextSeries;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;

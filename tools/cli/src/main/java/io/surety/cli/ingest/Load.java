@@ -1,6 +1,6 @@
 package io.surety.cli.ingest;
 
-import io.surety.server.text.Chunk;
+import io.surety.text.Chunk;
 import java.io.Closeable;
 import java.io.IOException;
 

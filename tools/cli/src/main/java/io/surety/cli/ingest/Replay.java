@@ -4,7 +4,7 @@ import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
-import io.surety.server.text.Chunk;
+import io.surety.text.Chunk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import io.surety.protocol.Column;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
-import io.surety.server.text.Chunk;
+import io.surety.text.Chunk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;

@@ -1,7 +1,7 @@
 package io.surety.cli.ingest;
 
-import io.surety.server.text.Gzip;
-import io.surety.server.text.TextReader;
+import io.surety.text.Gzip;
+import io.surety.text.TextReader;
 import java.io.BufferedInputStream;
 import java.io.Console;
 import java.io.FileDescriptor;

@@ -3,7 +3,7 @@ package io.surety.cli.ingest;
 import io.surety.protocol.Rank;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
-import io.surety.server.text.Chunk;
+import io.surety.text.Chunk;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
-import io.surety.server.text.Chunk;
-import io.surety.server.text.TextReader;
+import io.surety.text.Chunk;
+import io.surety.text.TextReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.server.text.Chunk;
-import io.surety.server.text.Text;
-import io.surety.server.text.TextOptions;
-import io.surety.server.text.TextReader.Format;
-import io.surety.server.text.TextSeries;
+import io.surety.text.Chunk;
+import io.surety.text.Text;
+import io.surety.text.TextOptions;
+import io.surety.text.TextReader.Format;
+import io.surety.text.TextSeries;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,0 +1,241 @@
+package io.surety.control.catalog.edits;
+
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Graph;
+import io.surety.control.catalog.Revisions;
+import io.surety.control.catalog.Standing;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.TaskStop;
+import io.surety.control.catalog.Tenure;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.query.graph.Source;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.manifest.Upstream;
+import io.surety.query.plan.ResultShape;
+import java.util.Collections;
+import java.util.List;
+
+/** Takes a task from one of its {@link Revisions} to the next, as changes to a {@link Draft}. A refusal throws. */
+public final class RevisionEdits {
+    /** Each is a task in the map, with its plan and feeds, until its results have expired. */
+    private static final int MOST_KEPT = 16;
+
+    /** A result that is due so soon may be on its way to the log. */
+    private static final long IMMINENT_SLIDES = 3;
+
+    private RevisionEdits() {}
+
+    /** Whether a definition is of a later revision than its task has. */
+    static boolean revises(ClusterMap map, TaskDefinition wanted) {
+        return map.task(wanted.name())
+                .filter(task -> task.revision() < wanted.revision())
+                .isPresent();
+    }
+
+    /** Whether a definition needs an entry of its own: it is of a new task, or of a later revision. */
+    static boolean arrives(ClusterMap map, TaskDefinition wanted) {
+        return map.task(wanted.name()).isEmpty() || revises(map, wanted);
+    }
+
+    /** Adds a revision that has yet to start. {@link #settle} must follow, once it has had its chance to. */
+    static TaskEntry add(Draft draft, TaskEntry revised) {
+        Revisions task = Revisions.named(draft.map(), revised.name()).orElseThrow();
+        TaskEntry present = task.shown().getLast();
+        requireCanFollow(draft, task, present, revised);
+        boolean started = present.first() != null;
+        TaskEntry added = revised.withTenure(
+                new Tenure(task.taskId(), task.first(), started ? null : Long.valueOf(Long.MIN_VALUE), false));
+        draft.put(added);
+        if (!started) {
+            CatalogEdits.removeTask(draft, present);
+        }
+        draft.record("added revision " + added.revision() + " of task " + added.name(), "requested");
+        return added;
+    }
+
+    /**
+     * Drops the revision that the newest replaces, which has kept its counts and steps until the newest could share them.
+     * A manual clock sets no ceiling to miss, so the switch is fixed at once, and a replay always gives the same results.
+     */
+    static void settle(Draft draft, String name) {
+        List<TaskEntry> all = Revisions.named(draft.map(), name).orElseThrow().all();
+        TaskEntry newest = all.getLast();
+        if (!newest.warmsUp()) {
+            return;
+        }
+        TaskEntry present = all.get(all.size() - 2);
+        if (all.size() > 2 && !all.get(all.size() - 3).retired() && canBeCalledOff(draft, present)) {
+            CatalogEdits.removeTask(draft, present);
+            present = all.get(all.size() - 3).endingAt(null);
+            draft.put(present);
+        }
+        StreamEntry stream = streamOf(draft, present);
+        if (newest.first() != null && !stream.definition().wallClock()) {
+            long decided = draft.markOf(FeedId.globals(present.id())).safe();
+            handOver(draft, present, newest, lastBefore(present, newest, Math.max(decided, draft.dueThrough(stream))));
+        }
+    }
+
+    /** The slide that divides two started revisions, if the earlier is to have every result up to some slide. */
+    public static long lastBefore(TaskEntry present, TaskEntry next, long slide) {
+        long earliest = Math.max(Math.max(present.start(), present.shownAfter()), next.start());
+        return present.resultAfter(Math.max(slide, earliest)) - 1;
+    }
+
+    /** The caller must know that the present revision has decided nothing past the slide, and will not before this commits. */
+    public static void handOver(Draft draft, TaskEntry present, TaskEntry next, long slide) {
+        draft.put(present.endingAt(slide));
+        Standing standing = Collections.max(List.of(present.standing(), next.standing()));
+        draft.put(next.withTenure(next.place().following(slide)).withStanding(standing));
+        Standings.passToCounts(draft);
+        draft.record(
+                "gave task " + next.name() + " to revision " + next.revision() + " from window_end " + (slide + 1),
+                "it can answer in full");
+    }
+
+    /** Retires the revisions whose work is done, and deletes those whose results have expired. Called once the marks have moved. */
+    public static void tidy(Draft draft) {
+        boolean changed = false;
+        for (Revisions task : Revisions.allIn(draft.map())) {
+            List<TaskEntry> shown = task.shown();
+            if (shown.size() > 1) {
+                long decided = task.through(feed -> draft.markOf(feed).safe());
+                for (TaskEntry revision : shown) {
+                    if (!revision.retired() && decided > revision.bounds().end() && isDone(draft, revision)) {
+                        retire(draft, revision);
+                        changed = true;
+                    }
+                }
+                changed |= deleteIfExpired(draft, shown.getFirst());
+            }
+        }
+        if (changed) {
+            InnerEdits.settle(draft);
+        }
+    }
+
+    /** Gives up a retired revision's results, with all earlier ones. False if it cannot, since others still work on those. */
+    public static boolean giveUp(Draft draft, TaskEntry revision, String cause) {
+        List<TaskEntry> all = Revisions.of(draft.map(), revision).all();
+        List<TaskEntry> gone =
+                all.stream().filter(each -> each.id() <= revision.id()).toList();
+        if (!gone.stream().allMatch(TaskEntry::retired)
+                || !new Graph(draft.map())
+                        .readersOf(Source.task(revision.name()))
+                        .isEmpty()) {
+            return false;
+        }
+        gone.forEach(each -> CatalogEdits.removeTask(draft, each));
+        InnerEdits.settle(draft);
+        draft.record("gave up the results of " + revision.name() + " through revision " + revision.revision(), cause);
+        return true;
+    }
+
+    /** Called once a manifest's tasks and vertices are in the draft, and before those start. */
+    static void requireReadable(Draft draft) {
+        Graph graph = new Graph(draft.map());
+        for (Revisions task : Revisions.allIn(graph.map())) {
+            if (task.newest().warmsUp()) {
+                graph.readersOf(Source.task(task.newest().name())).forEach(reader -> requireReadable(task, reader));
+            }
+        }
+    }
+
+    private static void requireReadable(Revisions task, TaskEntry reader) {
+        TaskEntry next = task.newest();
+        TaskEntry present = task.shown().getLast();
+        String pair = "revisions " + present.revision() + " and " + next.revision() + " of task " + next.name();
+        if (Upstream.isInner(reader.name())) {
+            return;
+        }
+        String who = reader.oneOff() ? "a one-off query" : "task " + reader.name();
+        if (!ResultShape.readAlike(present.plan(), next.plan())) {
+            throw CatalogEdits.conflict(who + " cannot read both " + pair + ": they differ in which columns repeat"
+                    + " another, or in which keys may be null or partition the rows. Add the reader once the revision"
+                    + " has taken over, or add the new SQL under a new name");
+        }
+        if (reader.first() == null
+                && !reader.definition().contract().inherits()
+                && present.definition().contract().allowsApproximation()) {
+            throw CatalogEdits.conflict(who + " would read " + pair + ", and the first may be approximate. Give it"
+                    + " `fallback: {inherit: true}`, or add it once the revision has taken over");
+        }
+    }
+
+    private static void requireCanFollow(Draft draft, Revisions task, TaskEntry present, TaskEntry revised) {
+        String name = revised.name();
+        if (present.definition().awaitsUpgrade()) {
+            throw SuretyException.unavailable("the plan of task " + name + " is being upgraded");
+        }
+        String difference = ResultShape.difference(present.plan(), revised.plan());
+        if (difference != null) {
+            throw CatalogEdits.conflict("a revision of task " + name + " cannot change " + difference
+                    + "; add a task under a new name, then delete this one");
+        }
+        TaskStop stop = draft.map().stopped().get(present.id());
+        if (stop != null) {
+            throw CatalogEdits.conflict("task " + name + " is stopped, and would never make the results that come"
+                    + " before a revision's; delete it, and apply it again");
+        }
+        StreamEntry before = streamOf(draft, present);
+        StreamEntry after = streamOf(draft, revised);
+        if (!clockOf(before).equals(clockOf(after))
+                && !(before.definition().wallClock() && after.definition().wallClock())) {
+            throw CatalogEdits.conflict("a revision of task " + name + " cannot follow the clock of " + clockOf(after)
+                    + " in place of that of " + clockOf(before) + ", unless both are the wall clock; add a task under a"
+                    + " new name");
+        }
+        if (task.shown().size() >= MOST_KEPT) {
+            throw CatalogEdits.conflict("task " + name + " has the results of " + MOST_KEPT + " revisions; wait for"
+                    + " the oldest to expire, or lower its `retain`");
+        }
+    }
+
+    private static boolean canBeCalledOff(Draft draft, TaskEntry revision) {
+        StreamEntry stream = streamOf(draft, revision);
+        return revision.warmsUp()
+                || revision.shownAfter()
+                        >= (stream.definition().wallClock()
+                                ? StreamSchema.slideOf(draft.clusterTimeMs()) + IMMINENT_SLIDES
+                                : draft.dueThrough(stream));
+    }
+
+    /** Whether all its results are decided, and their rows safe. */
+    public static boolean isDone(Draft draft, TaskEntry revision) {
+        long end = revision.bounds().end();
+        return draft.markOf(FeedId.results(revision.id())).safe() >= end
+                && (revision.plan().keyed() == null
+                        || draft.markOf(FeedId.rows(revision.id(), 0)).safe() >= end);
+    }
+
+    private static void retire(Draft draft, TaskEntry revision) {
+        draft.put(revision.withTenure(revision.place().over()));
+        CatalogEdits.dropUnreadCounts(draft, revision.streamId());
+    }
+
+    private static boolean deleteIfExpired(Draft draft, TaskEntry oldest) {
+        boolean expired = oldest.retired()
+                && draft.markOf(FeedId.results(oldest.id())).floor()
+                        >= oldest.bounds().end();
+        if (expired) {
+            CatalogEdits.removeTask(draft, oldest);
+            draft.record(
+                    "deleted revision " + oldest.revision() + " of task " + oldest.name(), "its results have expired");
+        }
+        return expired;
+    }
+
+    private static String clockOf(StreamEntry stream) {
+        StreamDefinition.Derivation derivation = stream.definition().derivation();
+        return derivation == null ? stream.name() : derivation.clock();
+    }
+
+    private static StreamEntry streamOf(Draft draft, TaskEntry task) {
+        return draft.map().stream(task.streamId()).orElseThrow();
+    }
+}

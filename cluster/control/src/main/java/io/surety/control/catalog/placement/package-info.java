@@ -1,0 +1,2 @@
+/** Chooses nodes for new parts, and refuses what would not fit. */
+package io.surety.control.catalog.placement;
