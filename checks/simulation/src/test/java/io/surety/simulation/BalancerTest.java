@@ -7,7 +7,7 @@ import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.edits.CatalogEdits;
-import io.surety.control.catalog.edits.NodeEdits;
+import io.surety.control.catalog.requests.NodeEdits;
 import io.surety.control.planning.Loads;
 import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;

@@ -58,13 +58,14 @@ class ArchitectureTest {
             entry(
                     "cluster",
                     "protocol platform storage consensus ingest query operators api mesh dataflow control backup"),
-            entry("server", "protocol platform platform.host query sql api control"),
+            entry("text", "protocol query api"),
+            entry("server", "protocol platform platform.host query sql api control text"),
             entry("postgres", "protocol query api server"),
-            entry("kafka", "protocol client server"),
+            entry("kafka", "protocol client text"),
             entry("bench", "protocol client workload reference"),
             entry(
                     "cli",
-                    "protocol platform platform.host kernels query api control backup cluster server postgres client workload bench"),
+                    "protocol platform platform.host kernels query api control backup cluster text server postgres client workload bench"),
             entry(
                     "simulation",
                     "protocol platform platform.sim storage consensus ingest query sql operators"

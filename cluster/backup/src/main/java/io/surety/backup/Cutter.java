@@ -9,7 +9,7 @@ import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.StreamEntry;
-import io.surety.control.catalog.edits.Queries;
+import io.surety.control.catalog.requests.Queries;
 import io.surety.control.view.ControlView;
 import io.surety.control.view.PartitionSync;
 import io.surety.mesh.Async;

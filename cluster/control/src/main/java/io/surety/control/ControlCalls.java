@@ -7,7 +7,7 @@ import io.surety.api.Redundancy;
 import io.surety.api.Webhooks;
 import io.surety.control.catalog.CleanStart;
 import io.surety.control.catalog.ControlState;
-import io.surety.control.catalog.edits.Request;
+import io.surety.control.catalog.requests.Request;
 import io.surety.control.history.History;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Method;

@@ -3,7 +3,7 @@ package io.surety.control;
 import io.surety.api.Release;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
-import io.surety.control.catalog.edits.Queries;
+import io.surety.control.catalog.requests.Queries;
 import io.surety.control.history.History;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Codec;

@@ -1,6 +1,6 @@
 package io.surety.control;
 
-import io.surety.control.catalog.edits.Queries;
+import io.surety.control.catalog.requests.Queries;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Method;
 import io.surety.platform.Network;

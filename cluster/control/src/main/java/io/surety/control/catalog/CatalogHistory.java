@@ -2,7 +2,7 @@ package io.surety.control.catalog;
 
 import io.surety.api.Applied;
 import io.surety.api.Ticket;
-import io.surety.control.catalog.edits.Request;
+import io.surety.control.catalog.requests.Request;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ExpiredTicket;
 import java.util.ArrayList;

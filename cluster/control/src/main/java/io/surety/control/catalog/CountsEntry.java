@@ -47,7 +47,7 @@ public record CountsEntry(
             ValueRange values,
             Placement placement,
             @Nullable Long version) {
-        Range withValues(ValueRange newValues) {
+        public Range withValues(ValueRange newValues) {
             return new Range(newValues, placement, version);
         }
     }
@@ -118,7 +118,7 @@ public record CountsEntry(
     }
 
     /** With other boundaries, and perhaps more ranges, past a slide. Layouts up to the safe mark are forgotten. */
-    CountsEntry moved(long after, List<Range> newRanges, long safe) {
+    public CountsEntry moved(long after, List<Range> newRanges, long safe) {
         List<Layout> kept = Stream.concat(earlier.stream(), Stream.of(new Layout(movedAfter, after, boundaries())))
                 .filter(layout -> layout.through > safe)
                 .toList();

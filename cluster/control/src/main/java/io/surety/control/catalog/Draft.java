@@ -113,7 +113,7 @@ public final class Draft {
         ClusterMap map = map().equals(base.map()) ? base.map() : mapAt(version());
         SortedMap<Long, Long> settled = new TreeMap<>();
         for (StreamEntry stream : map.startedStreams()) {
-            long ahead = dueThrough(stream) + BoundaryMoves.leadSlides(map, stream);
+            long ahead = dueThrough(stream) + Boundaries.leadSlides(map, stream);
             settled.put(stream.id(), Math.max(ahead, settledBefore(stream)));
         }
         return new ControlState(
@@ -238,7 +238,7 @@ public final class Draft {
         lastId = Math.max(lastId, id);
     }
 
-    void putSessions(List<SideGroup> groups) {
+    public void putSessions(List<SideGroup> groups) {
         sessions = groups;
     }
 
@@ -368,7 +368,7 @@ public final class Draft {
     }
 
     /** The last slide whose boundaries an owner may already rely on. */
-    long settledBefore(StreamEntry stream) {
+    public long settledBefore(StreamEntry stream) {
         return base.settled().getOrDefault(stream.id(), Long.MIN_VALUE);
     }
 

@@ -1,7 +1,5 @@
 package io.surety.control.catalog;
 
-import io.surety.control.catalog.placement.Placer;
-
 /**
  * The group that keeps refused messages. A cluster has none until it must keep one.
  *
@@ -13,13 +11,5 @@ public record KeptEntry(long version, Placement placement) {
 
     SideGroup group() {
         return new SideGroup(NAME, version, placement);
-    }
-
-    public static void create(Draft draft) {
-        if (draft.map().kept() == null) {
-            draft.put(new KeptEntry(
-                    draft.version(), Placer.spread(draft, Part.Kind.CONTROL, 1).getFirst()));
-            draft.record("placed the kept messages", "a message was refused");
-        }
     }
 }

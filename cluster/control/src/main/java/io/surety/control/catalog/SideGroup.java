@@ -5,10 +5,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.api.MqttSessions.Setbacks;
-import io.surety.control.catalog.placement.Placer;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * A consensus group that belongs to no stream: the kept messages, or a share of the MQTT sessions. It is placed when it
@@ -35,10 +33,7 @@ public record SideGroup(
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         List<CleanStart> cleanStarts) {
-    /** Groups take the milliseconds in turn, so with more of them a key could take too few messages a second. */
-    private static final int MAX_SESSION_GROUPS = 16;
-
-    private static final String SESSIONS = "sessions-";
+    public static final String SESSIONS = "sessions-";
 
     /** What may have made a group of sessions forget steps. */
     public enum Setback {
@@ -47,27 +42,8 @@ public record SideGroup(
         DECLARED_RETURN
     }
 
-    SideGroup(String name, long version, Placement placement) {
+    public SideGroup(String name, long version, Placement placement) {
         this(name, version, placement, 0, 0, 0, List.of());
-    }
-
-    /** Their number never changes, since it decides each client's group and each group's milliseconds. */
-    public static void createSessions(Draft draft) {
-        ClusterMap map = draft.map();
-        if (map.sessions().isEmpty()) {
-            List<Placement> placements = Placer.spread(
-                    draft,
-                    Part.Kind.CONTROL,
-                    Math.min(MAX_SESSION_GROUPS, map.nodes().size()));
-            draft.putSessions(IntStream.range(0, placements.size())
-                    .mapToObj(index -> new SideGroup(SESSIONS + index, draft.version(), placements.get(index)))
-                    .toList());
-            if (!map.backups().gaps().isEmpty()) {
-                // A backup has the readings of messages that were in flight, and not their sessions.
-                note(draft, Setback.LOSS, _ -> true);
-            }
-            draft.record("placed the MQTT sessions", "a mapping has time: arrival");
-        }
     }
 
     /** Has the chosen groups of sessions doubt the messages that they hold. */

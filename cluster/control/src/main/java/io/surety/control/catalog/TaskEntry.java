@@ -1,7 +1,7 @@
 package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.surety.control.catalog.edits.Queries;
+import io.surety.control.catalog.requests.Queries;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;

@@ -13,13 +13,12 @@ import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.CleanStart;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
-import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.Revisions;
-import io.surety.control.catalog.SideGroup;
 import io.surety.control.catalog.edits.Partitioning;
-import io.surety.control.catalog.edits.UserEdits;
 import io.surety.control.catalog.edits.WebhookEdits;
+import io.surety.control.catalog.placement.SideGroups;
 import io.surety.control.catalog.recovery.CarriedMap;
+import io.surety.control.catalog.requests.UserEdits;
 import io.surety.control.history.History;
 import io.surety.control.lineage.JoinCalls;
 import io.surety.control.removal.Order;
@@ -198,8 +197,8 @@ public final class ControlReplica {
 
     private void serve(Leaders.Office office) {
         office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
-        office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
-        office.serve(ControlCalls.PLACE_SESSIONS, _ -> controller().edit(SideGroup::createSessions));
+        office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(SideGroups::placeKept));
+        office.serve(ControlCalls.PLACE_SESSIONS, _ -> controller().edit(SideGroups::placeSessions));
         office.serve(
                 ControlCalls.HOLD_CLEAN_STARTS, batch -> controller().edit(draft -> CleanStart.hold(draft, batch)));
         office.serve(

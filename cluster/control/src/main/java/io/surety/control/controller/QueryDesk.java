@@ -5,7 +5,7 @@ import io.surety.api.ResultsGoneException;
 import io.surety.control.QueryCalls;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.TaskEntry;
-import io.surety.control.catalog.edits.Queries;
+import io.surety.control.catalog.requests.Queries;
 import io.surety.mesh.Async;
 import io.surety.platform.Clock;
 import java.util.HashMap;

@@ -6,7 +6,7 @@ import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.Placement;
-import io.surety.control.catalog.edits.NodeEdits;
+import io.surety.control.catalog.requests.NodeEdits;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.surety.control.view;
 import io.surety.api.NodeAddress;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ControlState;
-import io.surety.control.catalog.edits.NodeEdits;
+import io.surety.control.catalog.requests.NodeEdits;
 import io.surety.control.removal.Findings;
 import io.surety.control.removal.Order;
 import io.surety.control.removal.Testimony;

@@ -3,7 +3,7 @@ package io.surety.control.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.control.catalog.edits.Request;
+import io.surety.control.catalog.requests.Request;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

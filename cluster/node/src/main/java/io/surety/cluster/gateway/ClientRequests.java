@@ -22,7 +22,7 @@ import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
-import io.surety.control.catalog.edits.Request;
+import io.surety.control.catalog.requests.Request;
 import io.surety.control.history.History;
 import io.surety.control.view.Announcer;
 import io.surety.control.view.ControlView;

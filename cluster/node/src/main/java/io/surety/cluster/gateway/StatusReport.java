@@ -12,7 +12,7 @@ import io.surety.control.catalog.Part;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Seconds;
 import io.surety.control.catalog.StreamEntry;
-import io.surety.control.catalog.edits.Queries;
+import io.surety.control.catalog.requests.Queries;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Identity;

@@ -10,7 +10,7 @@ import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
-import io.surety.control.catalog.edits.Queries;
+import io.surety.control.catalog.requests.Queries;
 import io.surety.control.view.ControlView;
 import io.surety.mesh.Async;
 import io.surety.platform.Loop;

@@ -3,12 +3,13 @@ package io.surety.cluster.root;
 import io.surety.api.ClusterStatus;
 import io.surety.cluster.services.RangeCalls;
 import io.surety.control.ControlCalls;
-import io.surety.control.catalog.BoundaryMoves;
+import io.surety.control.catalog.Boundaries;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.Standing;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.placement.BoundaryMoves;
 import io.surety.control.controller.ControlReplica;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;
@@ -80,7 +81,7 @@ final class RangeBalancer {
         List<CompletableFuture<Look>> looks = new ArrayList<>();
         for (StreamEntry stream : map.startedStreams()) {
             stream.counts().stream()
-                    .filter(counts -> counts.standing() == Standing.SETTLED && BoundaryMoves.canBeSkewed(map, counts))
+                    .filter(counts -> counts.standing() == Standing.SETTLED && Boundaries.canBeSkewed(map, counts))
                     .forEach(counts -> looks.add(lookAt(stream, counts)));
         }
         loop.when(Async.all(loop, looks), this::act);
@@ -119,7 +120,7 @@ final class RangeBalancer {
         List<ControlCalls.RangeLoad> seen = new ArrayList<>();
         for (Look look : looks) {
             long id = look.counts.id();
-            if (BoundaryMoves.canMove(map, look.stream)) {
+            if (Boundaries.canMove(map, look.stream)) {
                 Optional<BucketLoad> lasting = loadOf(look, RangeCalls.Load::buckets)
                         .filter(load -> BoundaryMoves.isDue(map, look.counts, load));
                 lasting.ifPresent(_ -> due.add(id));
@@ -169,7 +170,7 @@ final class RangeBalancer {
         ClusterMap map = control.state().map();
         if (!stopped
                 && !committing
-                && map.startedStreams().stream().anyMatch(stream -> BoundaryMoves.canMove(map, stream))) {
+                && map.startedStreams().stream().anyMatch(stream -> Boundaries.canMove(map, stream))) {
             committing = true;
             Async.when(loop, control.edit(change), _ -> committing = false, _ -> committing = false);
         }

@@ -2,7 +2,7 @@ package io.surety.server.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.control.catalog.edits.LostHistory;
+import io.surety.control.catalog.requests.LostHistory;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;

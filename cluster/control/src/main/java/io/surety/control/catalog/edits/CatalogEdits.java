@@ -12,6 +12,7 @@ import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.placement.Capacity;
 import io.surety.control.catalog.placement.Placer;
+import io.surety.control.catalog.requests.Queries;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.ingest.Terms;
 import io.surety.ingest.Timing;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What users do to streams and tasks, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
 public final class CatalogEdits {
-    static final String UNCHANGED = "unchanged";
+    public static final String UNCHANGED = "unchanged";
 
     /** Time for the partitions to adopt a change. If one takes longer, the change only begins later. */
     private static final long NOTICE_SLIDES = 3;
@@ -141,7 +142,7 @@ public final class CatalogEdits {
     }
 
     /** One revision of a task. The webhooks go with the last. */
-    static void removeTask(Draft draft, TaskEntry task) {
+    public static void removeTask(Draft draft, TaskEntry task) {
         if (Revisions.of(draft.map(), task).all().size() == 1) {
             WebhookEdits.of(draft, task)
                     .forEach(webhook -> WebhookEdits.delete(draft, webhook, "its task was deleted"));
@@ -164,7 +165,7 @@ public final class CatalogEdits {
         draft.dropUnusedMarks();
     }
 
-    static void deleteStream(Draft draft, StreamEntry stream) {
+    public static void deleteStream(Draft draft, StreamEntry stream) {
         InnerEdits.requireUnread(draft, Source.stream(stream.name()));
         Queries.close(draft, new Graph(draft.map()).readersOf(Source.stream(stream.name()))::contains);
         draft.removeStream(stream.id());
@@ -172,7 +173,7 @@ public final class CatalogEdits {
     }
 
     /** It names the slide of the change that gave the stream these terms, since the reply to that may have been lost. */
-    static Applied.Change unchanged(ClusterMap map, StreamDefinition wanted) {
+    public static Applied.Change unchanged(ClusterMap map, StreamDefinition wanted) {
         Long since = map.stream(wanted.name())
                 .filter(stream -> stream.changes() > 0 && keepsTerms(stream, wanted))
                 .map(stream -> stream.rateLimits().getLast().fromSlide())
@@ -180,7 +181,7 @@ public final class CatalogEdits {
         return new Applied.Change(wanted.name(), UNCHANGED, since);
     }
 
-    static Applied.Change unchanged(ClusterMap map, TaskDefinition wanted) {
+    public static Applied.Change unchanged(ClusterMap map, TaskDefinition wanted) {
         Long since = map.task(wanted.name())
                 .filter(task -> task.definition().contract().equals(wanted.contract()))
                 .map(CatalogEdits::changedFrom)
@@ -347,7 +348,7 @@ public final class CatalogEdits {
         return draft.map().stream(name).orElseThrow(() -> conflict("stream " + name + " was deleted"));
     }
 
-    static SuretyException conflict(String detail) {
+    public static SuretyException conflict(String detail) {
         return new SuretyException(ErrorCode.CONFLICT, detail);
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Keeps the vertices, derived streams and inner tasks in line with the tasks that list them, as changes to a {@link Draft}. */
-final class InnerEdits {
+public final class InnerEdits {
     private InnerEdits() {}
 
     /** Adds the derived streams that are new, and gives all of them the present terms of their clocks' streams. */
@@ -54,7 +54,7 @@ final class InnerEdits {
         }
     }
 
-    static void requireUnread(Draft draft, Source node) {
+    public static void requireUnread(Draft draft, Source node) {
         String readers = usersOf(new Graph(draft.map()), node);
         if (!readers.isEmpty()) {
             throw CatalogEdits.conflict(node + " is read by " + readers + "; delete those first");
@@ -62,7 +62,7 @@ final class InnerEdits {
     }
 
     /** Deletes what no user's task needs any more, and gives the rest the priority of the strongest that does. */
-    static void settle(Draft draft) {
+    public static void settle(Draft draft) {
         Graph graph = new Graph(draft.map());
         Map<Source, Integer> priorities = new HashMap<>();
         for (TaskEntry task : graph.map().tasks()) {

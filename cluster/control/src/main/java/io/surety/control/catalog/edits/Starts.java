@@ -27,11 +27,11 @@ import java.util.SequencedMap;
 import java.util.stream.Stream;
 
 /** Finds the slide at which a stream or task begins, and creates the counts and marks that it needs from then on. */
-final class Starts {
+public final class Starts {
     private Starts() {}
 
     /** Starts a stream at its present clock, with the tasks that were waiting for that. Returns its first slide. */
-    static long startStream(Draft draft, StreamEntry stream) {
+    public static long startStream(Draft draft, StreamEntry stream) {
         long origin = stream.timetable().dueThrough(draft.clockMs(stream));
         startAt(draft, stream, new StreamEntry.Start(origin, draft.version(), null), origin);
         VertexStarts.startReady(draft);

@@ -83,16 +83,16 @@ public final class WebhookEdits {
         tasks.forEach(task -> of(draft, task).forEach(entry -> draft.put(entry.renewed(draft))));
     }
 
-    static Applied.Change unchanged(WebhookDefinition wanted) {
+    public static Applied.Change unchanged(WebhookDefinition wanted) {
         return new Applied.Change(wanted.name(), CatalogEdits.UNCHANGED, null);
     }
 
-    static void delete(Draft draft, WebhookEntry entry, String cause) {
+    public static void delete(Draft draft, WebhookEntry entry, String cause) {
         draft.removeWebhook(entry.name());
         draft.record("deleted webhook " + entry.name(), cause);
     }
 
-    static void requireNone(Draft draft, TaskEntry task) {
+    public static void requireNone(Draft draft, TaskEntry task) {
         String names = of(draft, task).stream().map(WebhookEntry::name).collect(Collectors.joining(", "));
         if (!names.isEmpty()) {
             throw CatalogEdits.conflict("task " + task.name() + " has webhooks: " + names + "; delete those first");

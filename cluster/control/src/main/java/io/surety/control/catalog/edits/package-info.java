@@ -1,2 +1,2 @@
-/** What users and the controller do to the catalog, as pure changes to a draft. */
+/** Changes to streams, tasks and webhooks, as pure functions of a draft. */
 package io.surety.control.catalog.edits;

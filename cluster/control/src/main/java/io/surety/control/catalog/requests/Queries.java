@@ -1,9 +1,12 @@
-package io.surety.control.catalog.edits;
+package io.surety.control.catalog.requests;
 
 import io.surety.api.ResultsGoneException;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.edits.Arrivals;
+import io.surety.control.catalog.edits.CatalogEdits;
+import io.surety.control.catalog.edits.InnerEdits;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Manifest;

@@ -1,4 +1,4 @@
-package io.surety.control.catalog.edits;
+package io.surety.control.catalog.requests;
 
 import io.surety.api.NodeAddress;
 import io.surety.api.Redundancy;

@@ -1,10 +1,11 @@
-package io.surety.control.catalog.edits;
+package io.surety.control.catalog.requests;
 
 import io.surety.api.ClockMove;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.ManualClock;
 import io.surety.control.catalog.Seconds;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.edits.Starts;
 import io.surety.mesh.ClusterClock;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;

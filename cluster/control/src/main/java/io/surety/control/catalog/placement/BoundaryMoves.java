@@ -1,7 +1,11 @@
-package io.surety.control.catalog;
+package io.surety.control.catalog.placement;
 
-import io.surety.api.Redundancy;
-import io.surety.control.catalog.placement.Placer;
+import io.surety.control.catalog.Boundaries;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Part;
+import io.surety.control.catalog.StreamEntry;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.counts.BucketLoad;
 import io.surety.operators.counts.ValueRange;
@@ -10,33 +14,10 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * Moves value-range boundaries. Every commit settles them for a few slides past the clock, a move applies only to later
- * slides, and no owner counts a slide that it does not know to be settled. So however stale its state, it cannot count
- * by the wrong boundaries.
- */
+/** Moves value-range {@link Boundaries} to suit the load. */
 public final class BoundaryMoves {
-    /** Outlasts a second between commits, and a control replica that falls silent. */
-    private static final long LEAD_SLIDES = 3;
-
-    /** Where nothing moves, the commits of the controller's surveys are enough. */
-    private static final long STILL_LEAD_SLIDES = 60;
 
     private BoundaryMoves() {}
-
-    /** With no more nodes than replicas, every node holds every range. */
-    public static boolean canBeSkewed(ClusterMap map, CountsEntry counts) {
-        return map.nodes().size() > Redundancy.OWNERS && counts.measure().value() != null;
-    }
-
-    public static boolean canMove(ClusterMap map, StreamEntry stream) {
-        return !stream.definition().fixedRanges()
-                && stream.counts().stream().anyMatch(counts -> canBeSkewed(map, counts));
-    }
-
-    static long leadSlides(ClusterMap map, StreamEntry stream) {
-        return canMove(map, stream) ? LEAD_SLIDES : STILL_LEAD_SLIDES;
-    }
 
     /** Whether the cluster has room for more ranges, or other boundaries would do clearly better under this load. */
     public static boolean isDue(ClusterMap map, CountsEntry counts, BucketLoad load) {
@@ -55,7 +36,7 @@ public final class BoundaryMoves {
         ClusterMap map = draft.map();
         StreamEntry stream = map.stream(streamId).orElse(null);
         CountsEntry counts = map.counts(countsId).orElse(null);
-        if (stream == null || counts == null || !canMove(map, stream)) {
+        if (stream == null || counts == null || !Boundaries.canMove(map, stream)) {
             return;
         }
         long after = draft.settledBefore(stream);

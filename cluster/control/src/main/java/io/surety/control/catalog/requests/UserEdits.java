@@ -1,4 +1,4 @@
-package io.surety.control.catalog.edits;
+package io.surety.control.catalog.requests;
 
 import io.surety.api.Applied;
 import io.surety.api.ClockMove;
@@ -10,6 +10,10 @@ import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.edits.CatalogEdits;
+import io.surety.control.catalog.edits.InnerEdits;
+import io.surety.control.catalog.edits.RetainCuts;
+import io.surety.control.catalog.edits.WebhookEdits;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;

@@ -1,4 +1,4 @@
-package io.surety.control.catalog.edits;
+package io.surety.control.catalog.requests;
 
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.query.graph.Source;
