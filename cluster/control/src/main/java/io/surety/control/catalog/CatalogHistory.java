@@ -2,7 +2,6 @@ package io.surety.control.catalog;
 
 import io.surety.api.Applied;
 import io.surety.api.Ticket;
-import io.surety.control.catalog.requests.Request;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ExpiredTicket;
 import java.util.ArrayList;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the control state's version when one of them was last created, changed or deleted
  * @param membersKnownToAll how many of the first members every node has heard of
- * @param receipts of the newest {@link Request}s
+ * @param receipts of the newest {@code Request}s
  * @param forgottenThrough the version of the newest receipt that was dropped
  * @param deleted the latest streams to go, oldest first. A node that was away may have yet to report their refusals.
  */

@@ -1,7 +1,6 @@
 package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.surety.control.catalog.requests.Queries;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;
@@ -209,7 +208,7 @@ public record TaskEntry(
         return definition.plan();
     }
 
-    /** Whether it answers a one-off query, or is a step of one. See {@link Queries}. */
+    /** Whether it answers a one-off query, or is a step of one. See {@code Queries}. */
     public boolean oneOff() {
         return Upstream.namesAQuery(name());
     }

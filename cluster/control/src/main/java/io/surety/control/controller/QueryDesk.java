@@ -5,6 +5,7 @@ import io.surety.api.ResultsGoneException;
 import io.surety.control.QueryCalls;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.edits.CatalogEdits;
 import io.surety.control.catalog.requests.Queries;
 import io.surety.mesh.Async;
 import io.surety.platform.Clock;
@@ -47,7 +48,8 @@ final class QueryDesk {
     }
 
     CompletableFuture<Long> close(String name) {
-        return replica.edit(draft -> Queries.close(draft, query -> query.name().equals(name)));
+        return replica.edit(
+                draft -> CatalogEdits.closeQueries(draft, query -> query.name().equals(name)));
     }
 
     /** Called after every survey, before the floors move. What a query pins or writes must never be what fills a disk. */
@@ -57,7 +59,7 @@ final class QueryDesk {
         heardAtMs
                 .keySet()
                 .retainAll(draft.map().queries().stream().map(TaskEntry::name).toList());
-        Queries.close(
+        CatalogEdits.closeQueries(
                 draft,
                 query ->
                         diskIsLow || nowMs - heardAtMs.computeIfAbsent(query.name(), _ -> nowMs) > QueryCalls.LEASE_MS);

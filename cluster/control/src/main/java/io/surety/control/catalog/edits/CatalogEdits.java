@@ -12,7 +12,6 @@ import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.placement.Capacity;
 import io.surety.control.catalog.placement.Placer;
-import io.surety.control.catalog.requests.Queries;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.ingest.Terms;
 import io.surety.ingest.Timing;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -167,9 +167,18 @@ public final class CatalogEdits {
 
     public static void deleteStream(Draft draft, StreamEntry stream) {
         InnerEdits.requireUnread(draft, Source.stream(stream.name()));
-        Queries.close(draft, new Graph(draft.map()).readersOf(Source.stream(stream.name()))::contains);
+        closeQueries(draft, new Graph(draft.map()).readersOf(Source.stream(stream.name()))::contains);
         draft.removeStream(stream.id());
         draft.record("deleted stream " + stream.name(), "requested");
+    }
+
+    /** Ends some of the one-off queries, and frees all that they held. */
+    public static void closeQueries(Draft draft, Predicate<TaskEntry> which) {
+        List<TaskEntry> over = draft.map().queries().stream().filter(which).toList();
+        if (!over.isEmpty()) {
+            over.forEach(task -> removeTask(draft, task));
+            InnerEdits.settle(draft);
+        }
     }
 
     /** It names the slide of the change that gave the stream these terms, since the reply to that may have been lost. */

@@ -6,7 +6,6 @@ import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.edits.Arrivals;
 import io.surety.control.catalog.edits.CatalogEdits;
-import io.surety.control.catalog.edits.InnerEdits;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Manifest;
@@ -14,7 +13,6 @@ import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.Schedule;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * One-off queries, as changes to a {@link Draft}. Each is a task with a last result, which users do not see. Like any task it
@@ -63,7 +61,7 @@ public final class Queries {
             throw new ResultsGoneException(first);
         }
         if (first > last) {
-            close(draft, task::equals);
+            CatalogEdits.closeQueries(draft, task::equals);
             return false;
         }
         if (draft.map().queries().size() > MOST_AT_ONCE) {
@@ -73,22 +71,13 @@ public final class Queries {
         return true;
     }
 
-    /** Ends some of the queries, and frees all that they held. */
-    public static void close(Draft draft, Predicate<TaskEntry> which) {
-        List<TaskEntry> over = draft.map().queries().stream().filter(which).toList();
-        if (!over.isEmpty()) {
-            over.forEach(task -> CatalogEdits.removeTask(draft, task));
-            InnerEdits.settle(draft);
-        }
-    }
-
     /** A state as it would be with no query running. */
     public static ControlState without(ControlState state) {
         if (state.map().queries().isEmpty()) {
             return state;
         }
         Draft draft = new Draft(state, 0);
-        close(draft, _ -> true);
+        CatalogEdits.closeQueries(draft, _ -> true);
         return draft.pruned();
     }
 }
