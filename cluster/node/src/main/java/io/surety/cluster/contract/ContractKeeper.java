@@ -1,9 +1,6 @@
 package io.surety.cluster.contract;
 
-import io.surety.cluster.root.Alarm;
-import io.surety.cluster.root.RowProgress;
-import io.surety.cluster.root.Tally;
-import io.surety.cluster.root.TaskWindows;
+import io.surety.cluster.ranks.TaskWindows;
 import io.surety.cluster.services.FailedSlides;
 import io.surety.control.HeldSlides;
 import io.surety.control.InputFlaw;

@@ -1,8 +1,5 @@
 package io.surety.cluster.contract;
 
-import io.surety.cluster.root.RowCounts;
-import io.surety.cluster.root.RowProgress;
-import io.surety.cluster.root.Tally;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionCalls;
 import io.surety.control.ResultHeader;

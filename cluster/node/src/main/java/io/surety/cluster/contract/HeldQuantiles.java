@@ -1,7 +1,7 @@
 package io.surety.cluster.contract;
 
-import io.surety.cluster.root.RankEvidence;
-import io.surety.cluster.root.TaskWindows;
+import io.surety.cluster.ranks.RankEvidence;
+import io.surety.cluster.ranks.TaskWindows;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.operators.Globals;

@@ -1,6 +1,5 @@
 package io.surety.cluster.contract;
 
-import io.surety.cluster.root.Alarm;
 import io.surety.platform.Loop;
 import java.util.Comparator;
 import java.util.Optional;

@@ -1,5 +1,8 @@
 package io.surety.cluster.root;
 
+import io.surety.cluster.ranks.RangeDirectory;
+import io.surety.cluster.ranks.TaskWindows;
+import io.surety.cluster.ranks.WindowSeries;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.GlobalWindow;

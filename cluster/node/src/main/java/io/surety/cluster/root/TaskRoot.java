@@ -1,11 +1,15 @@
 package io.surety.cluster.root;
 
+import io.surety.cluster.contract.Alarm;
 import io.surety.cluster.contract.Causes;
 import io.surety.cluster.contract.ContractKeeper;
 import io.surety.cluster.contract.EarlyTallies;
 import io.surety.cluster.contract.InputLabels;
 import io.surety.cluster.contract.RecentLabels;
+import io.surety.cluster.contract.RowProgress;
+import io.surety.cluster.contract.Tally;
 import io.surety.cluster.contract.WithheldInputs;
+import io.surety.cluster.ranks.TaskWindows;
 import io.surety.cluster.services.FailedSlides;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlMachine;

@@ -1,2 +1,2 @@
-/** Finds global ranks, and decides results. */
+/** Decides each task's results, on the controller. */
 package io.surety.cluster.root;

@@ -1,4 +1,4 @@
-package io.surety.cluster.root;
+package io.surety.cluster.ranks;
 
 import io.surety.cluster.services.RangeCalls;
 import io.surety.control.catalog.ControlState;
@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** A measure's ranges and their boundaries, as the control group has decided them so far. */
-final class RangeDirectory {
+public final class RangeDirectory {
     private final ControlReplica control;
     private final Loop loop;
     private final long streamId;
@@ -22,7 +22,7 @@ final class RangeDirectory {
     private CountsEntry counts;
     private long settledThrough = Long.MIN_VALUE;
 
-    RangeDirectory(ControlReplica control, Loop loop, long streamId, CountsEntry counts, Work.Window window) {
+    public RangeDirectory(ControlReplica control, Loop loop, long streamId, CountsEntry counts, Work.Window window) {
         this.loop = loop;
         this.window = window;
         this.control = control;

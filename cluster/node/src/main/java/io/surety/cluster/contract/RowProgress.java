@@ -1,6 +1,6 @@
-package io.surety.cluster.root;
+package io.surety.cluster.contract;
 
-import static io.surety.cluster.root.RowCounts.UNKNOWN;
+import static io.surety.cluster.contract.RowCounts.UNKNOWN;
 
 import io.surety.api.NodeAddress;
 import io.surety.cluster.services.FailedSlides;
@@ -81,7 +81,7 @@ public final class RowProgress {
         }
     }
 
-    RowProgress(NodeServices services, Loop loop, TaskEntry task, Runnable onProgress) {
+    public RowProgress(NodeServices services, Loop loop, TaskEntry task, Runnable onProgress) {
         this.services = services;
         this.loop = loop;
         this.taskId = task.id();
@@ -92,7 +92,7 @@ public final class RowProgress {
     }
 
     /** Follows the partitions that hold slides past the decided one. */
-    void update(StreamEntry stream, TaskEntry task, long decided) {
+    public void update(StreamEntry stream, TaskEntry task, long decided) {
         // It is called at each branch's answer, and looks at every partition.
         if (decided == updatedAt && stream.partitions().equals(entries)) {
             passOnCounts();
@@ -132,7 +132,7 @@ public final class RowProgress {
     }
 
     /** Takes the row counts of the last decided result. */
-    void recall(TaskEntry task, long decided, ResultHeader.Coverage last) {
+    public void recall(TaskEntry task, long decided, ResultHeader.Coverage last) {
         if (!last.silent().partitions().isEmpty()) {
             noteEarly(task, decided, last);
         }
@@ -156,7 +156,7 @@ public final class RowProgress {
     }
 
     /** Takes the row counts of a result that goes without its silent homes. */
-    void noteEarly(TaskEntry task, long result, ResultHeader.Coverage coverage) {
+    public void noteEarly(TaskEntry task, long result, ResultHeader.Coverage coverage) {
         List<Long> counts = coverage.rowCounts();
         // One that has yet to take over is in no tally, and so goes by its parent's.
         partitions.forEach((number, followed) -> followed.counts.noteTally(
@@ -165,7 +165,7 @@ public final class RowProgress {
     }
 
     /** The slide up to which every partition has its rows; Long.MAX_VALUE for a task with no keyed operators. */
-    long through() {
+    public long through() {
         return partitions.values().stream()
                 .filter(followed -> followed.through < followed.entry.through())
                 .mapToLong(followed -> followed.through)
@@ -184,7 +184,7 @@ public final class RowProgress {
     }
 
     /** Where the query fails at the partitions that are not withheld, in the order of their numbers. */
-    List<FailedSlides> failures(Predicate<HashRange> withheld) {
+    public List<FailedSlides> failures(Predicate<HashRange> withheld) {
         return partitions.values().stream()
                 .filter(followed -> !followed.failures.isEmpty() && !withheld.test(followed.entry.keys()))
                 .flatMap(followed -> followed.failures.stream()
@@ -194,7 +194,7 @@ public final class RowProgress {
     }
 
     /** Whether every partition that a result does not withhold has its rows. */
-    boolean hasAll(long slide, ResultHeader.Coverage coverage) {
+    public boolean hasAll(long slide, ResultHeader.Coverage coverage) {
         return laggards(slide).allMatch(followed -> coverage.withholds(followed.entry.keys()));
     }
 
@@ -249,7 +249,7 @@ public final class RowProgress {
         });
     }
 
-    void stop() {
+    public void stop() {
         stopped = true;
     }
 

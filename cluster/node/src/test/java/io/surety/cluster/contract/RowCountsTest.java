@@ -1,4 +1,4 @@
-package io.surety.cluster.root;
+package io.surety.cluster.contract;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

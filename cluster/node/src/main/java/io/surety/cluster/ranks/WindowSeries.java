@@ -1,4 +1,4 @@
-package io.surety.cluster.root;
+package io.surety.cluster.ranks;
 
 import io.surety.api.NodeAddress;
 import io.surety.cluster.services.NodeServices;
@@ -72,7 +72,7 @@ public final class WindowSeries {
 
     private record Batch(long after, long through, NavigableMap<Long, WindowSummary> summaries) {}
 
-    WindowSeries(NodeServices services, RangeDirectory directory, long seconds, Runnable onProgress) {
+    public WindowSeries(NodeServices services, RangeDirectory directory, long seconds, Runnable onProgress) {
         this.services = services;
         this.loop = directory.loop();
         this.directory = directory;
@@ -94,13 +94,13 @@ public final class WindowSeries {
     }
 
     /** From the next slide that it looks up, through the last that some task needs. */
-    void find(List<BigDecimal> wanted, long through) {
+    public void find(List<BigDecimal> wanted, long through) {
         last = through;
         quantiles = wanted;
     }
 
     /** For a task that joins at a slide. What is known past that may have gaps, or lack the task's quantiles. */
-    void goBackTo(long position) {
+    public void goBackTo(long position) {
         known.forgetAfter(position);
         round++;
         busy = false;
@@ -136,7 +136,7 @@ public final class WindowSeries {
      * Takes the last slide that each task has decided, in rising order, and looks further if there is room. A task that is
      * stuck on another window has its summaries kept while the others go on, or if heap is short, found again later.
      */
-    void consumedThrough(List<Long> decided) {
+    public void consumedThrough(List<Long> decided) {
         positions = decided;
         known.forgetThrough(positions.getFirst());
         if (known.size() >= MAX_SUMMARIES_AHEAD && !heap().admits(0, Integer.MIN_VALUE)) {
@@ -192,11 +192,11 @@ public final class WindowSeries {
         return "the value ranges to look up its quantiles";
     }
 
-    boolean isStopped() {
+    public boolean isStopped() {
         return stopped;
     }
 
-    void stop() {
+    public void stop() {
         stopped = true;
         charge(0);
     }

@@ -1,4 +1,4 @@
-package io.surety.cluster.root;
+package io.surety.cluster.contract;
 
 import io.surety.mesh.ClusterClock;
 import io.surety.platform.Loop;
@@ -12,7 +12,7 @@ public final class Alarm {
     private Loop.@Nullable Timer timer;
     private long timerAtMs;
 
-    Alarm(ClusterClock clock, Loop loop, Runnable wake) {
+    public Alarm(ClusterClock clock, Loop loop, Runnable wake) {
         this.clock = clock;
         this.loop = loop;
         this.wake = wake;

@@ -1,4 +1,4 @@
-package io.surety.cluster.root;
+package io.surety.cluster.contract;
 
 import io.surety.control.ResultHeader;
 
@@ -9,7 +9,7 @@ public record Tally(ResultHeader.Coverage coverage, long slideReadings) {
         return new ResultHeader(0, 0, 0, "", coverage, null, slideReadings).encode();
     }
 
-    static Tally decode(byte[] encoded) {
+    public static Tally decode(byte[] encoded) {
         ResultHeader header = ResultHeader.decode(encoded);
         return new Tally(header.own(), header.countedReadings());
     }

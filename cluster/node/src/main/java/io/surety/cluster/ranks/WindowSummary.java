@@ -1,4 +1,4 @@
-package io.surety.cluster.root;
+package io.surety.cluster.ranks;
 
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.operators.Globals;

@@ -1,4 +1,4 @@
-package io.surety.cluster.root;
+package io.surety.cluster.contract;
 
 import io.surety.query.plan.QueryPlan;
 import java.util.Map;

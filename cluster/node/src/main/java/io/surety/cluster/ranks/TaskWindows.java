@@ -1,4 +1,4 @@
-package io.surety.cluster.root;
+package io.surety.cluster.ranks;
 
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.StreamEntry;
@@ -32,28 +32,28 @@ public record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series
     }
 
     /** How far all of them are known past a slide that the task has decided. */
-    long throughFrom(long decided) {
+    public long throughFrom(long decided) {
         return series.values().stream()
                 .mapToLong(window -> window.throughFrom(decided))
                 .min()
                 .orElseThrow();
     }
 
-    boolean emptyAt(long slide) {
+    public boolean emptyAt(long slide) {
         return plan.fault() == null
                 && plan.calendar() == null
                 && series.values().stream().allMatch(window -> window.at(slide).isEmpty());
     }
 
     /** The next slide at which some window may differ, or Long.MAX_VALUE. */
-    long changeAfter(long slide) {
+    public long changeAfter(long slide) {
         return series.values().stream()
                 .mapToLong(window -> window.changeAfter(slide))
                 .min()
                 .orElseThrow();
     }
 
-    Globals exactAt(long slide) {
+    public Globals exactAt(long slide) {
         if (plan.fault() != null) {
             return new Globals(Globals.ofEmptyWindows(plan).values(), 0, 0, plan.fault());
         }

@@ -1,4 +1,4 @@
-package io.surety.cluster.root;
+package io.surety.cluster.ranks;
 
 import io.surety.api.Redundancy;
 import io.surety.cluster.services.NodeServices;

@@ -1,4 +1,4 @@
-package io.surety.cluster.root;
+package io.surety.cluster.ranks;
 
 import io.surety.cluster.services.RangeCalls;
 import io.surety.mesh.Async;
@@ -24,7 +24,7 @@ public final class WatchedValues {
         byTask.put(taskId, values);
     }
 
-    void forget(long taskId) {
+    public void forget(long taskId) {
         byTask.remove(taskId);
     }
 
