@@ -187,6 +187,7 @@
 - [Sending and checking from many machines](sharded-benchmark.md)
 - [Fuzzing in two ways](fuzzing.md)
 - [A shorter CI](a-shorter-ci.md)
+- [CI on a host that takes the cores](ci-on-a-shared-host.md)
 - [A shorter manual](a-shorter-manual.md)
 - [The folders of `ingest` and `control`](folders-of-ingest-and-control.md)
 - [Samples of every format](samples-of-every-format.md)
