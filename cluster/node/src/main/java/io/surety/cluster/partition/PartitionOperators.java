@@ -133,11 +133,6 @@ final class PartitionOperators {
                 tasks.values().stream().map(task -> waitingFor(task.part(), task.waitingFor())));
     }
 
-    /** The parts that live results rely on. */
-    Stream<FeedPart> liveParts() {
-        return parts().filter(part -> !backfilling.contains(part.feed().id().owner()));
-    }
-
     /** A backfill need only have its copy of what is made, and a query not even that. */
     private @Nullable String waitingFor(FeedPart part, @Nullable String ifLive) {
         long owner = part.feed().id().owner();
