@@ -14,6 +14,9 @@
 - [A shorter lateness did not hold from its slide](shorter-lateness.md)
 - [A late copy of a deletion deleted a later stream](stale-delete.md)
 - [Dead keys were never given back](dead-keys.md)
+- [A few wrong clocks made good readings late](future-notes.md)
+- [Derived streams kept the wrong lateness](lateness-of-derived-streams.md)
+- [New terms waited for all of `ahead`](terms-waited-for-ahead.md)
 
 ## Held seconds
 
@@ -30,6 +33,24 @@
 - [A hold at a split's handover stopped a task that may withhold rows](split-in-a-hold.md)
 - [Readings that are turned away unread](unread-readings.md)
 - [Splits that meet a hold under `keys: silent`](two-splits-in-a-hold.md)
+- [The first homes of an outage lost their backlog](first-homes-of-an-outage.md)
+- [What holds still guess](holds-that-guess.md)
+- [An outage that spreads was never held](outage-that-spreads.md)
+- [A second outage was not held](second-outage.md)
+- [A silence that began within a second](silence-within-a-second.md)
+- [Healthy slow homes were withheld](slow-homes-in-doubt.md)
+- [A later controller blamed the meters](a-later-controller-and-a-hold.md)
+- [Coverage took no rows for unknown rows](coverage-of-homes-with-no-rows.md)
+- [Backlogs that early closes refused](homes-that-resume-in-an-outage.md)
+- [The end of a backlog was refused after a pause](a-backlog-in-two-parts.md)
+- [A new home lost one second of its backlog](a-new-home-at-an-early-close.md)
+- [A small outage was not held in a fleet's first minute](young-fleet-that-lost-a-second.md)
+- [A home that had been written off lost its next backlog](homes-that-were-written-off.md)
+- [A split took one text key for another](keys-that-route-alike.md)
+- [One lost batch stops exact results](one-lost-batch.md)
+- [More silent keys made a second less short](unproven-keys-hid-proven-ones.md)
+- [As a hold ended, `coverage` forgot the silent homes](coverage-as-a-hold-ends.md)
+- [One large home's outage was not held](one-large-home.md)
 
 ## Queries and labels
 
@@ -48,6 +69,39 @@
 - [Tasks that share a window, and results that are made late](tasks-that-share-a-window.md)
 - [An owner answered for a window that it had not counted](window-that-starts-too-late.md)
 - [A window over a task waited for labels that had expired](labels-that-had-expired.md)
+- [A COUNT(*) of zero](a-count-of-zero.md)
+- [A task and its namesake](a-task-and-its-namesake.md)
+- [`keys: silent` broke a short ceiling while a partition was down](ceiling-with-a-lost-partition.md)
+- [A reader overstated its coverage](coverage-of-a-reader.md)
+- [Homes with no known rows counted as nothing](coverage-of-unknown-rows.md)
+- [An exact task gave approximate results](exact-reader-of-approximate-history.md)
+- [Filters that print alike](filters-that-print-alike.md)
+- [Joins that double](joins-that-double.md)
+- [A new home's row lacked readings after a split in a hold](newcomer-after-a-split.md)
+- [Partial sums that wrapped](partial-sums-that-wrapped.md)
+- [The rows of an unread INTEGRAL](rows-of-an-unread-integral.md)
+- [The type of a joined key](the-type-of-a-joined-key.md)
+- [A join to an unstarted table kept all history](unstarted-table-keeps-history.md)
+- [A hold reloaded a median's window](a-copy-of-the-window.md)
+- [`globals` was empty after a further join](globals-after-a-join.md)
+- [The rest of the outages that spread](losses-of-a-whole-fleet.md)
+- [A new join skipped a window despite `retain`](new-join-skipped-a-window.md)
+- [A mapping's `set` saved `1.10` as `1.1`](constants-as-written.md)
+- [A task that began afresh skipped results whose readings were retained](fresh-start-skipped-results.md)
+- [Lost seconds had a `gap` only if some task had counted them](gap-from-lost-logs.md)
+- [A new stream kept a cleanly stopped node out](group-newer-than-a-clean-stop.md)
+- [A stalled node was excused as overloaded](heir-that-never-worked.md)
+- [A message that was kept as refused counted](kept-message-that-counted.md)
+- [Leaders resigned in turn around one overloaded voter](leaders-around-a-needed-voter.md)
+- [Upgrading clusters that have the faults of 0.3.0](leftovers-of-0.3.0.md)
+- [A task's own `window_time` was lost to its readers](own-column-named-window-time.md)
+- [The record lost an absent node's refusals when their stream was deleted](refusals-of-a-deleted-stream.md)
+- [One value was rounded two ways in one query](repairs-that-missed-places.md)
+- [A task that shared a step skipped retained readings](shared-steps-and-history.md)
+- [An aggregate that nothing read failed a join](unread-aggregates-of-joins.md)
+- [A large second between two steps ran a node out of heap](large-seconds-between-steps.md)
+- [A new stream hid a task that was being read](stream-that-hid-a-task.md)
+- [`COUNT(*) / 60.` was truncated](number-with-a-trailing-point.md)
 
 ## Subscribers
 
@@ -64,6 +118,10 @@
 - [A subscriber went on with another task of the same name](subscribers-and-tasks.md)
 - [Behind a proxy, a node's death ended a subscription as if it were complete](subscription-ended-by-a-proxy.md)
 - [One `top` call ended a task's other subscribers](top-ends-others.md)
+- [A subscriber skipped the result that removed its last rows](skipped-all-clear.md)
+- [`--step` gave nothing](steps-between-slides.md)
+- [`surety results --rows changes` printed whole lines unmarked](unmarked-whole-lines.md)
+- [`results --until` in the past printed nothing](until-with-no-from.md)
 
 ## The Java writer and other calls
 
@@ -77,6 +135,13 @@
 - [ClusterApi waited for ever in the middle of a reply](silent-mid-reply.md)
 - [A writer stayed with two nodes that were cut off](writer-trapped-in-a-minority.md)
 - [A writer saved into another cluster](writers-and-clusters.md)
+- [Tickets for calls that hash alike](tickets-for-calls-that-hash-alike.md)
+- [A sender needed the admin token for a ticket](tickets-for-senders.md)
+- [`flush` and `close` hid a send that had already failed](flush-after-a-failure.md)
+- [One old row failed a whole send after any resend](old-row-after-a-resend.md)
+- [An expired ticket was told to come again for ever](expired-ticket.md)
+- [A ticketed `close` acted twice](close-that-sealed-twice.md)
+- [A clock's call was refused when it was repeated after going live](clock-call-after-going-live.md)
 
 ## Files and replays
 
@@ -90,6 +155,24 @@
 - [A stray quote held up a pipe](stray-quote-in-a-pipe.md)
 - [A stray quote costs one row](stray-quotes.md)
 - [An address, an old summer time, and thousands between tabs](three-more-misread-files.md)
+- [A row with a field too many was saved shifted](a-field-too-many.md)
+- [`--auto-sequence` dropped the rows of a one-line array](auto-sequence-in-arrays.md)
+- [A CSV with commas read `1.500` as 1.5 beside `"700,5"`](decimal-commas-among-commas.md)
+- [A failed load of a table undid a later change](failed-table-loads.md)
+- [A damaged gzip file left wrong values](gzip-is-checked-first.md)
+- [Indented JSON objects after `}{` got no verdict](json-objects-that-touch.md)
+- [A pipe's last refusals were never reported](refusals-of-a-quiet-pipe.md)
+- [A file of refused rows settled a doubtful number](refused-rows-keep-doubts.md)
+- [A table's file of refused rows deleted keys](refused-rows-read-back.md)
+- [A replay shut out the rows that it said to load again](replays-and-gaps.md)
+- [A replay put the clock past the wall](replays-and-the-present.md)
+- [A table's rows from a slow pipe were all late](slow-pipes-into-tables.md)
+- [A table's file lost its times](times-under-another-name.md)
+- [A gzipped table got too little time to load](gzipped-tables-lead.md)
+- [A live gzipped pipe held its rows back](live-gzip-held-its-rows.md)
+- [`ingest` advised an option that then refused the file](advice-to-replay.md)
+- [A database's null was saved as text](exported-nulls.md)
+- [A comma in a text hid the separator](separator-beside-an-appended-column.md)
 
 ## MQTT
 
@@ -116,6 +199,26 @@
 - [A mapping's star acknowledged readings and dropped them](star-that-dropped-readings.md)
 - [A status that is not JSON was refused as a stream's message](statuses-that-are-not-json.md)
 - [Two readings were given one millisecond](taken-stamps.md)
+- [A key's readings were dated out of order](arrival-order.md)
+- [What arrival times still get wrong](arrival-still-open.md)
+- [The example bridge replayed retained messages, and stayed with a silent node](example-bridge.md)
+- [MQTT refusals that were cut short, hidden or told too widely](mqtt-refusals-untold.md)
+- [Old devices were refused once a mapping named an appended column](old-devices-and-csv-mappings.md)
+- [A node that woke saved messages again, and dropped others](paused-mqtt-node.md)
+- [A PUBREL and a resend passed each other](release-and-resend.md)
+- [A resend counted twice after a change of mapping or token](resend-under-another-mapping.md)
+- [MQTT sessions were full at 42% of their stated room](sessions-full-early.md)
+- [A session that its client had ended swallowed a reading](sessions-that-did-not-end.md)
+- [MQTT refused local times while the hour repeated](devices-in-the-repeated-hour.md)
+- [The last devices of a lost node](devices-of-a-lost-node.md)
+- [A new reading at QoS 1 was taken for a resend](new-pulse-at-qos-1.md)
+- [A resend after `remember` was late, and might have counted](resend-after-remember.md)
+- [A resend under a new token counted twice](resend-under-a-new-token.md)
+- [The record called saved readings `late`](saved-readings-counted-as-late.md)
+- [A session that had gone back swallowed a new reading](sessions-that-went-back.md)
+- [A session of 0.3.0 was lost at the next change of token](upgraded-session-and-a-new-token.md)
+- [A clean start with a token took two of the map's places](clean-start-took-two-places.md)
+- [Moving one directory doubled the messages in flight](one-moved-directory.md)
 
 ## Kafka
 
@@ -127,6 +230,25 @@
 - [Three things that stopped the Kafka sink](sink-stops.md)
 - [A Kafka source died if the query failed at its first slide](source-that-starts-at-a-failing-slide.md)
 - [The Kafka sink trusted four habits of Connect](what-connect-does-unasked.md)
+- [A source by row assumed what its topic held](rows-assumed-their-topic.md)
+- [Records by row repeated a field's name](rows-repeated-a-name.md)
+- [A binary record's null could be saved as its default](sink-binary-defaults.md)
+- [The sink saved wrapped numbers, and dates on the wrong day](sink-converted-values.md)
+- [A record that lost its value passed for a tombstone](sink-false-tombstones.md)
+- [The sink saved only a record's first line](sink-lost-lines.md)
+- [The source skipped results before its first record](source-first-offset.md)
+- [A tombstone deleted another row, or none](tombstone-keys.md)
+- [Connect's own dead letters expired at once, and its commit could stall](connects-own-letters.md)
+- [A source by row failed at a restart, though it had missed nothing](rows-keys-in-offsets.md)
+- [The sink guessed which converter had read a record](sink-guessed-its-converter.md)
+- [A tombstone and its rows took effect in the wrong order](tombstone-order.md)
+- [The sink refused good readings for a field that the stream ignores](sink-ignored-fields.md)
+- [The sink took binary Avro for JSON](sink-took-avro-for-json.md)
+- [A transform ignored the setting for nulls, and a default was saved](transform-that-ignores-nulls.md)
+- [The sink converted a record again without its headers](sink-reran-without-headers.md)
+- [The sink threw away what another maker's converter made](sink-bypassed-converters.md)
+- [The sink saved a default that no longer looked like one](sink-saved-changed-defaults.md)
+- [The sink saved values that it had failed to check](sink-trials-ran-out.md)
 
 ## Networks, disks and processes
 
@@ -147,6 +269,9 @@
 - [Two runs of `init` formed two clusters](two-founders.md)
 - [An unreadable sector in a snapshot stopped a start](unreadable-files.md)
 - [Cold nodes waited for a paused one, for what they had themselves](cold-nodes-passed-themselves-over.md)
+- [No node started without `posix_fadvise`](missing-fadvise.md)
+- [On low disks a task that regroups stopped](regrouping-on-low-disks.md)
+- [A task that read another filled every disk](steps-that-fill-the-disk.md)
 
 ## Old and empty disks
 
@@ -162,6 +287,9 @@
 - [Retired machines formed a second cluster](retired-controllers.md)
 - [Tasks never yielded after a rolling backup was restored](rolling-backups.md)
 - [Two empty replicas elected a stale third](two-empty-one-stale.md)
+- [A restarted replica parted from the others](replicas-that-part.md)
+- [Open bugs where two histories look alike, and some where they do not](what-disks-cannot-tell.md)
+- [A replica with other spills called its readings lost](parted-replica-as-leader.md)
 
 ## Moves and removals
 
@@ -176,6 +304,26 @@
 - [A stop of all nodes just after a removal lost rows and counts](stop-just-after-a-removal.md)
 - [`status --wait` overlooked a drained node that had stopped](stopped-drained-node.md)
 - [Removing two lost nodes stopped a stream for good](stranded-by-remove.md)
+- [A new cluster's control nodes ignored zones](founders-and-zones.md)
+- [A join flipped between two versions of its table](join-with-two-tables.md)
+- [After a removal, a reader called approximate values exact](reader-ahead-of-the-control-log.md)
+- [`remove` named no loss, and readings were lost](remove-hid-its-loss.md)
+- [The steps for two lost machines left a stream stuck](stuck-after-a-removal.md)
+- [On three nodes, lost seconds had no `gap`](gap-with-no-witness.md)
+- [A join hung after two control nodes were lost](join-stuck-after-control-loss.md)
+- [A join has no `gap` over its table's lost seconds (open)](lost-seconds-of-a-table.md)
+- [A removal after a split tried to delete healthy tasks](removal-after-a-split.md)
+- [A rewound partition kept one replica](rewound-partition-had-one-replica.md)
+- [A manual clock went back behind its partition](clock-behind-its-partition.md)
+- [A planned removal deleted healthy tasks](planned-removal-deleted-tasks.md)
+- [A result that was decided again as complete lacked rows](rows-of-a-lost-decision.md)
+- [After two lost machines, false rows stayed for good](rows-that-were-made-again.md)
+- [One empty disk gave false gaps, long after a removal](false-gap-after-a-removal.md)
+- [A second lagging survivor's lost seconds had no `gap`](second-lagging-survivor.md)
+- [A join went on without its table's lost change, and said nothing](table-in-doubt.md)
+- [A node halted though no decision was lost](halt-after-a-forced-removal.md)
+- [The order of an operator's steps decided whether a loss was labelled](labels-in-every-order.md)
+- [Two recoveries from two lost machines never ended](old-survivor.md)
 
 ## Overload
 
@@ -207,6 +355,15 @@
 - [The counts of open seconds were not charged](uncharged-open-counts.md)
 - [One subscriber to a large result ended a node](views-ask-first.md)
 - [Manifests within the stated limits ended nodes](what-a-cluster-can-hold.md)
+- [A broadcast join ran every node out of heap](broadcast-table-heap.md)
+- [A stopped task's keys stopped a task of higher priority](derived-keys-heap.md)
+- [An import's 4,000,001st key halted every node](imports-past-the-key-limit.md)
+- [A small replica that catches up can pass its budget](small-replica-replay.md)
+- [Three splits on a full heap ended a node](splits-that-do-not-fit.md)
+- [Reading a wide task ran every node out of heap](wide-input-of-a-task.md)
+- [A node that came back with less heap still ran out of it](one-heap-for-all-that-catch-up.md)
+- [The dry run left out the heap of an index](the-heap-of-an-index.md)
+- [After a clean stop, nodes ran out of heap at every start](peaks-that-never-met.md)
 
 ## Upgrades
 
@@ -221,6 +378,10 @@
 - [After an upgrade, one old disk kept the cluster down](undated-identities.md)
 - [Slide logs gained cuts with no new version](unversioned-cuts.md)
 - [An upgrade as a split began left every node at 503](upgrade-as-a-split-begins.md)
+- [Wrong plans of 0.3.0](wrong-plans-of-0.3.0.md)
+- [The first release's plans still fail near 2^63](first-plans-at-the-lowest-number.md)
+- [Wrong rows of 0.3.0 stayed in their readers' windows](wrong-rows-in-a-window.md)
+- [An odd leader acknowledged batches that only it applied](odd-leader-after-an-upgrade.md)
 
 ## Commands, the record and the dashboard
 
@@ -232,221 +393,69 @@
 - [A command lost output to a non-blocking pipe, and exited with 0](non-blocking-output.md)
 - [Any user could read a data directory](private-data-directory.md)
 - [An old disk had refusals counted twice](refusals-counted-twice.md)
-
-## Found in 0.3.0
-
-- [A COUNT(*) of zero](a-count-of-zero.md)
-- [A row with a field too many was saved shifted (B33)](a-field-too-many.md)
-- [A task and its namesake](a-task-and-its-namesake.md)
-- [A key's readings were dated out of order](arrival-order.md)
-- [What arrival times still get wrong](arrival-still-open.md)
-- [`--auto-sequence` dropped the rows of a one-line array](auto-sequence-in-arrays.md)
-- [A broadcast join ran every node out of heap (B48)](broadcast-table-heap.md)
-- [`keys: silent` broke a short ceiling while a partition was down (B79)](ceiling-with-a-lost-partition.md)
-- [B18: a reader overstated its coverage](coverage-of-a-reader.md)
-- [B17, J73: homes with no known rows counted as nothing](coverage-of-unknown-rows.md)
-- [B26: CSV results dropped the gap](csv-without-gap.md)
-- [The dashboard hid trouble, or showed the wrong task (B94, B26)](dashboard-that-hid-trouble.md)
-- [A CSV with commas read `1.500` as 1.5 beside `"700,5"`](decimal-commas-among-commas.md)
-- [A stopped task's keys stopped a task of higher priority (B52)](derived-keys-heap.md)
-- [B19: an exact task gave approximate results](exact-reader-of-approximate-history.md)
-- [The example bridge replayed retained messages, and stayed with a silent node](example-bridge.md)
-- [A failed load of a table undid a later change (B32)](failed-table-loads.md)
-- [Filters that print alike](filters-that-print-alike.md)
-- [The first homes of an outage lost their backlog (B56, J6)](first-homes-of-an-outage.md)
-- [A new cluster's control nodes ignored zones (B73)](founders-and-zones.md)
-- [B25: a gap ended before the lost readings did](gap-and-ahead.md)
-- [B24: a join had no gap, or a false one](gaps-of-joins.md)
-- [A damaged gzip file left wrong values](gzip-is-checked-first.md)
-- [What holds still guess](holds-that-guess.md)
-- [An import's 4,000,001st key halted every node (B46)](imports-past-the-key-limit.md)
-- [B22: a join flipped between two versions of its table](join-with-two-tables.md)
-- [Joins that double](joins-that-double.md)
-- [Indented JSON objects after `}{` got no verdict](json-objects-that-touch.md)
-- [No node started without `posix_fadvise` (B53)](missing-fadvise.md)
-- [MQTT refusals that were cut short, hidden or told too widely](mqtt-refusals-untold.md)
-- [A new home's row lacked readings after a split in a hold (B16)](newcomer-after-a-split.md)
-- [Old devices were refused once a mapping named an appended column (B64)](old-devices-and-csv-mappings.md)
-- [An outage that spreads was never held (B58)](outage-that-spreads.md)
-- [Partial sums that wrapped](partial-sums-that-wrapped.md)
-- [A node that woke saved messages again, and dropped others](paused-mqtt-node.md)
-- [B20: a restored reader had rows of a result that was decided again](reader-ahead-of-its-backup.md)
-- [B21: after a removal, a reader called approximate values exact](reader-ahead-of-the-control-log.md)
-- [A pipe's last refusals were never reported (B88)](refusals-of-a-quiet-pipe.md)
-- [A file of refused rows settled a doubtful number](refused-rows-keep-doubts.md)
-- [A table's file of refused rows deleted keys (B6)](refused-rows-read-back.md)
-- [On low disks a task that regroups stopped (B74)](regrouping-on-low-disks.md)
-- [A PUBREL and a resend passed each other](release-and-resend.md)
-- [B7: `remove` named no loss, and readings were lost](remove-hid-its-loss.md)
-- [A replay shut out the rows that it said to load again (B69)](replays-and-gaps.md)
-- [A replay put the clock past the wall (B68)](replays-and-the-present.md)
-- [A restarted replica parted from the others (B1)](replicas-that-part.md)
-- [A resend counted twice after a change of mapping or token](resend-under-another-mapping.md)
-- [B23: a restore revived a task that was stopped for its plan](restore-revived-a-wrong-plan.md)
-- [A source by row assumed what its topic held (B37)](rows-assumed-their-topic.md)
-- [The rows of an unread INTEGRAL](rows-of-an-unread-integral.md)
-- [Records by row repeated a field's name (B38)](rows-repeated-a-name.md)
-- [B95: salvage refused copies from after a split](salvage-after-a-split.md)
-- [A second outage was not held (B59)](second-outage.md)
-- [MQTT sessions were full at 42% of their stated room](sessions-full-early.md)
-- [A session that its client had ended swallowed a reading](sessions-that-did-not-end.md)
-- [A silence that began within a second (B57)](silence-within-a-second.md)
-- [A binary record's null could be saved as its default (J22)](sink-binary-defaults.md)
-- [The sink saved wrapped numbers, and dates on the wrong day (B35)](sink-converted-values.md)
-- [A record that lost its value passed for a tombstone (B5)](sink-false-tombstones.md)
-- [The sink saved only a record's first line (B4)](sink-lost-lines.md)
-- [Healthy slow homes were withheld (B77)](slow-homes-in-doubt.md)
-- [A table's rows from a slow pipe were all late (B67)](slow-pipes-into-tables.md)
-- [A small replica that catches up can pass its budget (J53, open)](small-replica-replay.md)
-- [The source skipped results before its first record](source-first-offset.md)
-- [Three splits on a full heap ended a node (B49)](splits-that-do-not-fit.md)
-- [Hours merged when the clocks changed (B44)](sql-clock-changes.md)
-- [A rewritten SQL query changed its constants' types](sql-constants-lost-their-types.md)
-- [The SQL port rounded decimals where they met (B40)](sql-decimals-that-meet.md)
-- [Queries reached into expired results with no error (B41)](sql-expired-ranges.md)
-- [Dividing by a parameter truncated (B43)](sql-parameter-types.md)
-- [Statements and scans outlived their task (B42)](sql-replaced-tasks.md)
-- [Causes that could fail CI now and then (J78)](steadier-ci.md)
-- [A task that read another filled every disk (B51)](steps-that-fill-the-disk.md)
-- [B71, J12: the steps for two lost machines left a stream stuck](stuck-after-a-removal.md)
-- [The type of a joined key](the-type-of-a-joined-key.md)
-- [Tickets for calls that hash alike](tickets-for-calls-that-hash-alike.md)
-- [A sender needed the admin token for a ticket (B55)](tickets-for-senders.md)
-- [A table's file lost its times (B34)](times-under-another-name.md)
-- [A tombstone deleted another row, or none](tombstone-keys.md)
-- [A join to an unstarted table kept all history (B75)](unstarted-table-keeps-history.md)
-- [A changed webhook's old delivery came after its new one (B39)](webhook-changes-in-order.md)
-- [A webhook left out changed globals](webhook-globals.md)
-- [A webhook's header lost its accents (B93)](webhook-header-accents.md)
-- [Webhooks stalled on ordinary receivers (B84)](webhook-http-client.md)
-- [Slow receivers ran a node out of heap (B50)](webhooks-kept-their-lines.md)
-- [A stopped task was `running`, and blamed a value range (B89)](what-a-task-waits-for.md)
-- [Reading a wide task ran every node out of heap (B47)](wide-input-of-a-task.md)
-- [Wrong plans of 0.3.0](wrong-plans-of-0.3.0.md)
+- [CSV results dropped the gap](csv-without-gap.md)
+- [The dashboard hid trouble, or showed the wrong task](dashboard-that-hid-trouble.md)
+- [A stopped task was `running`, and blamed a value range](what-a-task-waits-for.md)
 - [YAML aliases](yaml-aliases.md)
-- [A hold reloaded a median's window (B78)](a-copy-of-the-window.md)
-- [A later controller blamed the meters (J27)](a-later-controller-and-a-hold.md)
-- [Connect's own dead letters expired at once, and its commit could stall (J14, J55)](connects-own-letters.md)
-- [Coverage took no rows for unknown rows](coverage-of-homes-with-no-rows.md)
-- [MQTT refused local times while the hour repeated](devices-in-the-repeated-hour.md)
-- [The last devices of a lost node (J1)](devices-of-a-lost-node.md)
-- [The first release's plans still fail near 2^63 (J57)](first-plans-at-the-lowest-number.md)
-- [`flush` and `close` hid a send that had already failed](flush-after-a-failure.md)
-- [A few wrong clocks made good readings late (J9)](future-notes.md)
-- [On three nodes, lost seconds had no `gap`](gap-with-no-witness.md)
-- [`surety generate` refused a stream with an appended column (B93)](generate-after-an-appended-column.md)
-- [`globals` was empty after a further join (B87)](globals-after-a-join.md)
-- [A gzipped table got too little time to load](gzipped-tables-lead.md)
-- [Backlogs that early closes refused (J6, J7)](homes-that-resume-in-an-outage.md)
-- [A join hung after two control nodes were lost](join-stuck-after-control-loss.md)
-- [Derived streams kept the wrong lateness](lateness-of-derived-streams.md)
-- [The rest of the outages that spread (B58, B59)](losses-of-a-whole-fleet.md)
-- [A join has no `gap` over its table's lost seconds (open)](lost-seconds-of-a-table.md)
-- [B86, in part: a new join skipped a window despite `retain`](new-join-skipped-a-window.md)
-- [A new reading at QoS 1 was taken for a resend](new-pulse-at-qos-1.md)
-- [One old row failed a whole send after any resend](old-row-after-a-resend.md)
-- [One late result paged for a day (B90)](one-late-result-paged.md)
-- [A removal after a split tried to delete healthy tasks](removal-after-a-split.md)
-- [A resend after `remember` was late, and might have counted](resend-after-remember.md)
-- [A resend under a new token counted twice](resend-under-a-new-token.md)
-- [A rewound partition kept one replica](rewound-partition-had-one-replica.md)
-- [A source by row failed at a restart, though it had missed nothing (B85, J55)](rows-keys-in-offsets.md)
-- [J13: salvage left holes that another copy could fill](salvage-fills-holes.md)
-- [The sink guessed which converter had read a record](sink-guessed-its-converter.md)
-- [A subscriber skipped the result that removed its last rows](skipped-all-clear.md)
-- [More silent differences from PostgreSQL (B45, J23)](sql-against-postgresql.md)
-- [Common clients could not connect (B91)](sql-common-clients.md)
-- [SQL logins hung or failed for good (B80)](sql-logins-that-hung.md)
+- [`surety generate` refused a stream with an appended column](generate-after-an-appended-column.md)
+- [One late result paged for a day](one-late-result-paged.md)
+- [A second certificate could bring a revoked token back](revoked-token-came-back.md)
+
+## Backups and restores
+
+- [A gap ended before the lost readings did](gap-and-ahead.md)
+- [A join had no gap, or a false one](gaps-of-joins.md)
+- [A restored reader had rows of a result that was decided again](reader-ahead-of-its-backup.md)
+- [A restore revived a task that was stopped for its plan](restore-revived-a-wrong-plan.md)
+- [Salvage refused copies from after a split](salvage-after-a-split.md)
+- [Salvage left holes that another copy could fill](salvage-fills-holes.md)
+- [The command line of 0.3.0 restored a newer backup wrongly](restore-by-an-old-command.md)
+- [Salvaging sound replicas counted readings under other keys](salvage-of-replicas-that-differ.md)
+- [A waiting backup stopped every manual clock](backup-that-stopped-clocks.md)
+- [A gap ended too soon once `ahead` had been shortened](gap-after-a-shorter-ahead.md)
+- [After a restore, a join goes on without its table's lost changes](doubt-after-a-restore.md)
+
+## The SQL port
+
+- [Hours merged when the clocks changed](sql-clock-changes.md)
+- [A rewritten SQL query changed its constants' types](sql-constants-lost-their-types.md)
+- [The SQL port rounded decimals where they met](sql-decimals-that-meet.md)
+- [Queries reached into expired results with no error](sql-expired-ranges.md)
+- [Dividing by a parameter truncated](sql-parameter-types.md)
+- [Statements and scans outlived their task](sql-replaced-tasks.md)
+- [More silent differences from PostgreSQL](sql-against-postgresql.md)
+- [Common clients could not connect](sql-common-clients.md)
+- [SQL logins hung or failed for good](sql-logins-that-hung.md)
 - [Queries of retained results were told that they had expired](sql-ranges-that-were-refused.md)
-- [Answers that were sent kept their room (B81)](sql-sent-answers.md)
-- [`--step` gave nothing (B93)](steps-between-slides.md)
-- [B70: new terms waited for all of `ahead`](terms-waited-for-ahead.md)
-- [A tombstone and its rows took effect in the wrong order (B36)](tombstone-order.md)
-- [`surety results --rows changes` printed whole lines unmarked](unmarked-whole-lines.md)
-- [A webhook stayed with a node that reached only the controller (B82)](webhook-cut-off.md)
-- [Webhooks and sources crawled through empty and failed results (B83)](webhook-leaps.md)
-- [The new HTTP client refused replies that the old one took](webhook-odd-replies.md)
-- [Open bugs where two histories look alike, and some where they do not](what-disks-cannot-tell.md)
+- [Answers that were sent kept their room](sql-sent-answers.md)
 - [Repairs that broke queries which 0.3.0 answered](repairs-that-broke-queries.md)
-- [The sink refused good readings for a field that the stream ignores](sink-ignored-fields.md)
-- [What the first fixes cost, and what was left out](first-fixes-of-0.3.md)
-- [The end of a backlog was refused after a pause](a-backlog-in-two-parts.md)
-- [A new home lost one second of its backlog](a-new-home-at-an-early-close.md)
-- [A manual clock went back behind its partition](clock-behind-its-partition.md)
-- [A mapping's `set` saved `1.10` as `1.1`](constants-as-written.md)
-- [An expired ticket was told to come again for ever](expired-ticket.md)
-- [A task that began afresh skipped results whose readings were retained](fresh-start-skipped-results.md)
-- [Lost seconds had a `gap` only if some task had counted them](gap-from-lost-logs.md)
-- [A new stream kept a cleanly stopped node out](group-newer-than-a-clean-stop.md)
-- [A stalled node was excused as overloaded](heir-that-never-worked.md)
-- [A message that was kept as refused counted](kept-message-that-counted.md)
-- [Leaders resigned in turn around one overloaded voter](leaders-around-a-needed-voter.md)
-- [Upgrading clusters that have the faults of 0.3.0](leftovers-of-0.3.0.md)
-- [A live gzipped pipe held its rows back](live-gzip-held-its-rows.md)
-- [A task's own `window_time` was lost to its readers](own-column-named-window-time.md)
-- [A planned removal deleted healthy tasks](planned-removal-deleted-tasks.md)
-- [The record lost an absent node's refusals when their stream was deleted](refusals-of-a-deleted-stream.md)
-- [One value was rounded two ways in one query](repairs-that-missed-places.md)
-- [A result that was decided again as complete lacked rows](rows-of-a-lost-decision.md)
-- [After two lost machines, false rows stayed for good](rows-that-were-made-again.md)
-- [The record called saved readings `late`](saved-readings-counted-as-late.md)
-- [A session that had gone back swallowed a new reading](sessions-that-went-back.md)
-- [A task that shared a step skipped retained readings](shared-steps-and-history.md)
-- [The sink took binary Avro for JSON](sink-took-avro-for-json.md)
 - [A ranked row reached expired results, and a time as text was refused](sql-ranked-rows.md)
 - [Floats, arrays, JSON and series differed from PostgreSQL's](sql-values-as-text.md)
-- [A transform ignored the setting for nulls, and a default was saved](transform-that-ignores-nulls.md)
-- [An aggregate that nothing read failed a join](unread-aggregates-of-joins.md)
-- [`results --until` in the past printed nothing](until-with-no-from.md)
-- [A replica with other spills called its readings lost](parted-replica-as-leader.md)
-- [What the later fixes cost](second-fixes-of-0.3.md)
-- [What the last fixes cost](third-fixes-of-0.3.md)
-- [A small outage was not held in a fleet's first minute](young-fleet-that-lost-a-second.md)
 - [The port's repairs broke series, decays and groups of newest rows](sql-repairs-that-broke-queries.md)
-- [A ticketed `close` acted twice](close-that-sealed-twice.md)
-- [The delays of large runs, scaled down](delays-at-scale-traced.md)
-- [One empty disk gave false gaps, long after a removal](false-gap-after-a-removal.md)
-- [A home that had been written off lost its next backlog](homes-that-were-written-off.md)
-- [A split took one text key for another](keys-that-route-alike.md)
-- [A large second between two steps ran a node out of heap](large-seconds-between-steps.md)
-- [A node that came back with less heap still ran out of it](one-heap-for-all-that-catch-up.md)
-- [One lost batch stops exact results](one-lost-batch.md)
-- [The command line of 0.3.0 restored a newer backup wrongly](restore-by-an-old-command.md)
-- [A second certificate could bring a revoked token back](revoked-token-came-back.md)
-- [Salvaging sound replicas counted readings under other keys](salvage-of-replicas-that-differ.md)
-- [A second lagging survivor's lost seconds had no `gap`](second-lagging-survivor.md)
 - [Frames, joins and groups reached expired results with no error](sql-frames-joins-and-groups.md)
 - [The SQL port hid tasks that differ in case, and kept a dropped scan's line](sql-namesakes-and-dropped-scans.md)
 - [Reals, sums and constants differed from PostgreSQL's](sql-reals-sums-and-constants.md)
-- [A new stream hid a task that was being read](stream-that-hid-a-task.md)
-- [A join went on without its table's lost change, and said nothing](table-in-doubt.md)
-- [The dry run left out the heap of an index](the-heap-of-an-index.md)
-- [A session of 0.3.0 was lost at the next change of token](upgraded-session-and-a-new-token.md)
-- [A webhook's generation fell after going back to copies](webhook-generation-went-back.md)
-- [Wrong rows of 0.3.0 stayed in their readers' windows](wrong-rows-in-a-window.md)
-- [A waiting backup stopped every manual clock](backup-that-stopped-clocks.md)
-- [`ingest` advised an option that then refused the file](advice-to-replay.md)
-- [A database's null was saved as text](exported-nulls.md)
-- [A gap ended too soon once `ahead` had been shortened](gap-after-a-shorter-ahead.md)
-- [The sink converted a record again without its headers](sink-reran-without-headers.md)
-- [A node halted though no decision was lost](halt-after-a-forced-removal.md)
-- [More silent keys made a second less short](unproven-keys-hid-proven-ones.md)
-- [A clean start with a token took two of the map's places](clean-start-took-two-places.md)
-- [A clock's call was refused when it was repeated after going live](clock-call-after-going-live.md)
-- [As a hold ended, `coverage` forgot the silent homes](coverage-as-a-hold-ends.md)
-- [After a restore, a join goes on without its table's lost changes](doubt-after-a-restore.md)
-- [The order of an operator's steps decided whether a loss was labelled](labels-in-every-order.md)
-- [`COUNT(*) / 60.` was truncated](number-with-a-trailing-point.md)
-- [An odd leader acknowledged batches that only it applied](odd-leader-after-an-upgrade.md)
-- [One large home's outage was not held](one-large-home.md)
-- [Moving one directory doubled the messages in flight](one-moved-directory.md)
-- [After a clean stop, nodes ran out of heap at every start](peaks-that-never-met.md)
-- [A comma in a text hid the separator](separator-beside-an-appended-column.md)
-- [The sink threw away what another maker's converter made](sink-bypassed-converters.md)
-- [The sink saved a default that no longer looked like one](sink-saved-changed-defaults.md)
-- [The sink saved values that it had failed to check](sink-trials-ran-out.md)
-- [A reply that was longer than it said stalled a webhook](webhook-reply-too-long.md)
-- [What tests of the last fixes found](last-fixes-tested.md)
-- [Two recoveries from two lost machines never ended](old-survivor.md)
 - [char(n) had no padding, and a pattern took its first alternative](sql-padding-and-longest-words.md)
 - [Rows that were counted back reached expired results with no error](sql-rows-counted-back.md)
+
+## Checks and costs of fixes
+
+- [Causes that could fail CI now and then](steadier-ci.md)
+- [What the first fixes cost, and what was left out](first-fixes-of-0.3.md)
+- [What the later fixes cost](second-fixes-of-0.3.md)
+- [What the last fixes cost](third-fixes-of-0.3.md)
+- [The delays of large runs, scaled down](delays-at-scale-traced.md)
+- [What tests of the last fixes found](last-fixes-tested.md)
+
+## Webhooks
+
+- [A changed webhook's old delivery came after its new one](webhook-changes-in-order.md)
+- [A webhook left out changed globals](webhook-globals.md)
+- [A webhook's header lost its accents](webhook-header-accents.md)
+- [Webhooks stalled on ordinary receivers](webhook-http-client.md)
+- [Slow receivers ran a node out of heap](webhooks-kept-their-lines.md)
+- [A webhook stayed with a node that reached only the controller](webhook-cut-off.md)
+- [Webhooks and sources crawled through empty and failed results](webhook-leaps.md)
+- [The new HTTP client refused replies that the old one took](webhook-odd-replies.md)
+- [A webhook's generation fell after going back to copies](webhook-generation-went-back.md)
+- [A reply that was longer than it said stalled a webhook](webhook-reply-too-long.md)

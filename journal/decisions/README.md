@@ -1,16 +1,18 @@
 # Design decisions
 
+An entry that a later one overturned says so here, and links to it at its head.
+
 ## Saving readings
 
 - [Closing a slide: an elected leader, or none](elected-or-leaderless.md)
 - [Key lookup and the identity check](key-lookup.md)
 - [Enforcing max_rate across partitions](rate-limit.md)
 - [A refusal that can lapse](stale-attempts.md)
-- [How the client decides to resend](client-failover.md)
+- [How the client decides to resend](client-failover.md) (overturned in part)
 - [One tick, and batches that are earned](one-tick.md)
 - [A replay is told what is closed](seals-and-loads.md)
 - [The CPU around the readings](around-the-readings.md)
-- [Judging rows that come in no order](scattered-rows.md)
+- [Judging rows that come in no order](scattered-rows.md) (overturned)
 - [A batch with a few late rows](few-late-rows.md)
 - [The table decides the order](ranks.md)
 - [Numbered batches](numbered-batches.md)
@@ -21,9 +23,9 @@
 
 ## Outages
 
-- [Holding a second for its backlog](held-seconds.md)
+- [Holding a second for its backlog](held-seconds.md) (overturned in part)
 - [Keys that owe](keys-that-owe.md)
-- [A second waits for readings that are known to be held up](held-up-readings.md)
+- [A second waits for readings that are known to be held up](held-up-readings.md) (overturned in part)
 - [No notice is no evidence while a node is not reading](unread-notices.md)
 - [A writer that holds its program back tells every partition](a-sender-that-is-held-back.md)
 - [What the outage rule costs a large fleet](cost-of-the-outage-rule.md)
@@ -41,8 +43,8 @@
 - [Writing the log, and the buffers around an entry](writing-the-log.md)
 - [A commit waits for one force, and a leader is judged by its commits](one-force-a-commit.md)
 - [Reading the past](reading-the-past.md)
-- [Readings at their keys' ids, and blocks of tiles](tiles.md)
-- [Blocks sorted by value, and one column codec](block-format.md)
+- [Readings at their keys' ids, and blocks of tiles](tiles.md) (overturned in part)
+- [Blocks sorted by value, and one column codec](block-format.md) (overturned in part)
 - [A snapshot stands on blocks](snapshots-and-blocks.md)
 - [A stream that retains its readings](retained-readings.md)
 - [A lowered `retain` needs `give_up`](giving-up-history.md)
@@ -50,15 +52,15 @@
 
 ## The main job's operators
 
-- [Value-range counts](value-range-counts.md)
+- [Value-range counts](value-range-counts.md) (overturned in part)
 - [Range owners, or counts at each partition](owners-or-partitions.md)
 - [Counting with no sort, and adding counts as bit planes](counts-in-planes.md)
 - [Moving value ranges](moving-ranges.md)
-- [Comparing 400,000 medians with a median that moves](keyed-threshold.md)
+- [Comparing 400,000 medians with a median that moves](keyed-threshold.md) (overturned in part)
 - [A value index in place of the band](value-index.md)
 - [The Vector API, with no flag and no cold start](vector-kernels.md)
 - [Finding each key's own quantile](per-key-quantiles.md)
-- [Fewer rows, and a base in slices](cheaper-rows.md)
+- [Fewer rows, and a base in slices](cheaper-rows.md) (overturned in part)
 - [Rows by column](rows-by-column.md)
 - [One home for window arithmetic](one-home-for-window-arithmetic.md)
 - [Narrow lanes, and each key's counts as bit planes](narrow-lanes.md)
@@ -73,7 +75,7 @@
 - [Proving a rank error without grants](proven-bounds.md)
 - [Every edge is a pulled feed](pulled-feeds.md)
 - [One host for every operator](one-host.md)
-- [Derived streams, and when to shuffle](derived-streams.md)
+- [Derived streams, and when to shuffle](derived-streams.md) (overturned in part)
 - [Where a table's rows live](tables.md)
 - [Planning joins, and tasks that read tasks](joins.md)
 - [One view for a task's subscribers](shared-views.md)
@@ -87,15 +89,15 @@
 ## Replication and faults
 
 - [Owning Raft's rules](own-raft-core.md)
-- [The replication library, and how much of it to use](replication-library.md)
-- [Taking over at the close](takeover.md)
+- [The replication library, and how much of it to use](replication-library.md) (overturned)
+- [Taking over at the close](takeover.md) (overturned in part)
 - [Telling a busy leader from a broken one](busy-or-broken.md)
 - [A starved leader is replaced, but that is not why results are a second late](starved-leaders.md)
 - [Surviving two losses](surviving-two.md)
 - [Replicas that only store](storing-replicas.md)
-- [The old-disk guard](old-disk-guard.md)
+- [The old-disk guard](old-disk-guard.md) (overturned in part)
 - [Restarting beside a dead voter](restart-beside-a-dead-voter.md)
-- [Who votes while a replica moves](votes-in-a-move.md)
+- [Who votes while a replica moves](votes-in-a-move.md) (overturned)
 - [Acting only on a catalog that is current](catalog-lease.md)
 - [From a close to its result, on three small nodes](the-close-traced.md)
 - [Levels](levels.md)
@@ -128,13 +130,13 @@
 - [One-off queries are tasks with bounds](bounded-tasks.md)
 - [Ten million plugs on three two-core nodes](ten-million-plugs.md)
 - [What stalls the logs while a node comes back](unforced-writes.md)
-- [What an open reading and a key are charged](price-of-a-reading.md)
+- [What an open reading and a key are charged](price-of-a-reading.md) (overturned in part)
 
 ## Large clusters
 
 - [What grows with the cluster](scale-limits.md)
-- [Moving replicas without losing a copy or a ceiling](placement.md)
-- [A controller that does no harm](harmless-controller.md)
+- [Moving replicas without losing a copy or a ceiling](placement.md) (overturned in part)
+- [A controller that does no harm](harmless-controller.md) (overturned in part)
 - [Splitting a partition while it runs](partition-splits.md)
 - [The combining tree](combining-tree.md)
 - [Knowing who is alive without pinging everyone](hearsay.md)
@@ -142,7 +144,7 @@
 - [Logging and storing the map as patches](map-patches.md)
 - [Many nodes joining at once](joining.md)
 - [The national fleet on thirty machines](the-national-fleet.md)
-- [Losing two of thirty nodes](scattered-replicas.md)
+- [Losing two of thirty nodes](scattered-replicas.md) (overturned in part)
 - [Skew, a full day and five hundred nodes](the-last-large-runs.md)
 - [Copying history at the hardware's speed](rebuilding-fast.md)
 - [A new copy votes before it is whole](voting-before-filling.md)
@@ -150,19 +152,19 @@
 
 ## Interfaces
 
-- [MQTT with no broker](mqtt.md)
+- [MQTT with no broker](mqtt.md) (overturned in part)
 - [Reading devices' own messages](topic-mappings.md)
 - [Keeping what a PUBACK cannot refuse](kept-messages.md)
 - [Giving a message its arrival time once](replicated-mqtt-sessions.md)
 - [Which parsers read CSV and NDJSON](text-parsing.md)
 - [A doubt is settled from the whole text](doubts-in-text.md)
 - [Kafka Connect: when to commit, and what a record is](kafka-connect.md)
-- [Webhooks: who sends, where the cursor lives, and where the secrets do](webhooks.md)
+- [Webhooks: who sends, where the cursor lives, and where the secrets do](webhooks.md) (overturned in part)
 - [Kafka records by row](kafka-rows.md)
 - [PostgreSQL's protocol: whose engine, and in which process](postgresql.md)
-- [The same queries, put to PostgreSQL](postgresql-second-reading.md)
+- [The same queries, put to PostgreSQL](postgresql-second-reading.md) (overturned in part)
 - [Certificates before there is a cluster](secrets.md)
-- [Counting every result once, for longer than it is kept](the-record.md)
+- [Counting every result once, for longer than it is kept](the-record.md) (overturned in part)
 - [The dashboard, metrics and log are views of the status](watching-from-the-status.md)
 - [Devices in ticks and rounds](mqtt-rounds.md)
 - [The last devices to come back](latecomers.md)

@@ -1,6 +1,6 @@
 # Blocks sorted by value, and one column codec
 
-Blocks have since become [tiles in key order](tiles.md). The codec still serves batches, counts and rows.
+> **Overturned in part.** Blocks are now [tiles in key order](tiles.md). The codec still serves batches, counts and rows.
 
 ## The problem
 

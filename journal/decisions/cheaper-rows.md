@@ -1,5 +1,7 @@
 # Fewer rows, and a base in slices
 
+> **Overturned in part.** Rows are now [kept by column](rows-by-column.md), in place of these hash tables and ranks.
+
 The method is that of [value-index.md](value-index.md). The changes are `b82091c8` and `3deba56b`, and no item's bytes differ.
 
 ## The problem

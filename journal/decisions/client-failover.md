@@ -1,5 +1,7 @@
 # How the client decides to resend
 
+> **Overturned in part.** A live subscriber now has [a standby by default](a-standby-by-default.md).
+
 ## The problem
 
 The worst result delay through a fault is the top figure, and no on-time reading may be refused. A reading may be offered as little as 1 s before its close,

@@ -1,5 +1,7 @@
 # Derived streams, and when to shuffle
 
+> **Overturned in part.** Sums by other keys now [shuffle their partial aggregates](shuffling-partial-aggregates.md), and are not merged.
+
 ## The problem
 
 A task read one stream, at that stream's partitions. Groups without the first key column were merged on each control node, and for a quantile every partition sent its whole window there.

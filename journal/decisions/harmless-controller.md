@@ -1,5 +1,7 @@
 # A controller that does no harm
 
+> **Overturned in part.** Copies are now [priced by their timed cost](rebuilding-fast.md), and not at 12 ms a MiB.
+
 ## The problem
 
 Ten two-core machines held 4 million plugs with the true hour, at a constant load of about a fifth of their cores. The released controller made 130 replica

@@ -1,5 +1,7 @@
 # Holding a second for its backlog
 
+> **Overturned in part.** [Keys that owe](keys-that-owe.md) replaced this rule, and the leader now decides and logs each close.
+
 ## The problem
 
 With a lateness of 5 s, any pause of a sender or of the cluster that was longer made its readings `late`, and results said `exact` over the hole.

@@ -1,5 +1,7 @@
 # A second waits for readings that are known to be held up
 
+> **Overturned in part.** A Java writer's notice [now ends with its progress](a-stall-that-held-seconds.md), and not only after 2 s.
+
 ## The problem
 
 [A cold start](../bugs/cold-start-and-many-partitions.md) got on-time readings refused, even under `outage`. The hold rule infers a backlog from rhythms and counts, and a new stream has neither. Nor do keys that have just joined an old one.

@@ -1,5 +1,7 @@
 # Comparing 400,000 medians with a median that moves
 
+> **Overturned in part.** A [value index](value-index.md) replaced the band, and blocks are [no longer sorted by value](tiles.md). Two counts for each plug still stand in for its median.
+
 ## The problem
 
 A plug's median is above M exactly when fewer than ceil(n/2) of its readings are at most M. So two counts for each plug

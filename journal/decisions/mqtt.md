@@ -1,5 +1,7 @@
 # MQTT with no broker
 
+> **Overturned in part.** Surety now [keeps a message that it cannot refuse](kept-messages.md), and has [sessions and QoS 2](replicated-mqtt-sessions.md) for arrival times.
+
 ## The problem
 
 60,000 homes each send about seven readings a second. A log entry for each message would be 60,000 entries a second, and an

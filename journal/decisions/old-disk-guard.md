@@ -1,5 +1,7 @@
 # The old-disk guard
 
+> **Overturned in part.** A replica [need not always hear every other voter](restart-beside-a-dead-voter.md).
+
 ## The problem
 
 Raft assumes that a disk never forgets. Suppose A and B saved a command while C lagged, A stops, and B comes back from a

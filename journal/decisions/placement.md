@@ -1,5 +1,7 @@
 # Moving replicas without losing a copy or a ceiling
 
+> **Overturned in part.** Parts are now [weighed by their readings](harmless-controller.md), and not by measured CPU.
+
 ## The problem
 
 The first controller replaced a replica by rewriting its list of nodes. That is fine for a dead node. For a live one it

@@ -1,5 +1,7 @@
 # The same queries, put to PostgreSQL
 
+> **Overturned in part.** The port now [runs only what has been compared](sql-only-what-was-compared.md), and [proves a start or asks for one](sql-prove-a-start.md).
+
 [The SQL port](postgresql.md) was tested against itself: each filtered query against one whose filter the planner could not see. A second reader loaded the tests' 900 rows into PostgreSQL 15,
 and put 145 hand-written queries to both. These got another answer, with no error:
 

@@ -1,5 +1,7 @@
 # What an open reading and a key are charged
 
+> **Overturned in part.** Open readings are now charged as [dense seconds](dense-seconds.md), and not as tiles.
+
 ## The problem
 
 A reading in a [tile](tiles.md) takes 4.2 bytes, and was charged the 48 of a listed one. A node with 4 GiB of heap has a budget of 2,940 MB. By arithmetic, ten million plugs of the main job met three limits there:

@@ -1,6 +1,6 @@
 # The replication library, and how much of it to use
 
-MicroRaft has since been [replaced](own-raft-core.md).
+> **Overturned.** Surety [has its own Raft core](own-raft-core.md) in place of MicroRaft.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Losing two of thirty nodes
 
+> **Overturned in part.** A rebuilt copy now [votes before it is whole](voting-before-filling.md), and is [filled faster](rebuilding-fast.md).
+
 ## The problem
 
 With [40 million plugs on 30 nodes](the-national-fleet.md#the-second-run), losing two neighbours cost 38 s and 57,839 readings, and only 3 of their 20 copies were rebuilt in 12 minutes.

@@ -1,5 +1,7 @@
 # Judging rows that come in no order
 
+> **Overturned.** Open seconds [no longer use these tiles](dense-seconds.md).
+
 ## The problem
 
 [Tiles](tiles.md) took judging from 15-26 ns a reading to 35-47 on shuffled rows, and from 13-14 to 21-24 on `messy`.

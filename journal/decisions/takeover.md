@@ -1,5 +1,7 @@
 # Taking over at the close
 
+> **Overturned in part.** The log [reuses its segments](writing-the-log.md), and no longer writes zeros ahead.
+
 ## The problem
 
 The worst result delay through faults was reported as 156 to 252 ms at Voltline's load, against a new target of 100. But the benchmark struck at a random moment of the second, and a fault

@@ -1,5 +1,7 @@
 # Counting every result once, for longer than it is kept
 
+> **Overturned in part.** Counts of refusals are now [forced at two nodes](refusals-on-two-disks.md) before the answer.
+
 ## The problem
 
 Nothing could say how often a contract was kept last week. The status summed the newest 60 seconds of labels, the metrics were gauges of that,

@@ -1,5 +1,7 @@
 # Readings at their keys' ids, and blocks of tiles
 
+> **Overturned in part.** An open second is now [a bitmap and piles](dense-seconds.md). Blocks are still tiles.
+
 ## The problem
 
 Flat out, judging, blocks and counts took 88 to 114 ns of a reading's 190 to 235 at each node. The largest part was [sorting a block by value](block-format.md) and encoding the key ids that this

@@ -1,5 +1,7 @@
 # Value-range counts
 
+> **Overturned in part.** Dense buckets are now [stored and added as bit planes](counts-in-planes.md), and blocks are counted with no sort.
+
 ## The problem
 
 Voltline needs the exact median of 34.6 billion readings, every second. A median does not split into partial answers, but

@@ -1,5 +1,7 @@
 # Who votes while a replica moves
 
+> **Overturned.** A move is now [one swap under joint consensus](own-raft-core.md), which has no gap.
+
 ## The problem
 
 The audit cut one zone of three while a cluster was growing, and no exact result came for the 49 s of the cut. With three zones a replica can move only within

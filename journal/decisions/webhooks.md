@@ -1,5 +1,7 @@
 # Webhooks
 
+> **Overturned in part.** [A second node now stands by](a-standby-by-default.md) for each webhook.
+
 An alert is a task that is usually empty, and to get it into a pager an operator had to write and run a subscriber. The aim: a task's changes in order and at least once,
 through the loss of any node, at no cost to anything else. Only the chosen options were built, so the others' figures are arithmetic.
 
