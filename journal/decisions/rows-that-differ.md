@@ -30,10 +30,34 @@ A copied slide is no vote, or a replica that only stores would side with whichev
 
 On real nodes, a build that left out the rows of every tenth slide was started on one of three. It named the slide and both peers 0.7 s after that slide's close.
 
+## The rows that had already left
+
+Stopping the replica was not enough. Feeds hold changes, so an odd row stayed in a node's view until it changed again or the next base came, up to five minutes later. It stayed in a subscriber's or a webhook's own copy for good. Nothing told anyone.
+
+Now a replica tells the controller when it has cut its feed, and when a tie begins or ends. That lists the doubt `differed` for the task, and for each stream that is made from it or from the vertex. One fact then does three things:
+
+- **Views go.** Nodes end that task's subscriptions and drop its views. The merges at the control nodes and the inlets of readers load their rows again, as after a gap. The SQL port subscribes, so it needed nothing.
+- **Results say so,** from the last slide that was agreed until 3 s after the report, and at least in the task's next result. Readers inherit it.
+- **Copies are replaced.** The Java client already asks for all rows when its last result comes back with another label, so each report lengthens the doubt. A webhook now does the same.
+
+| option | outcome |
+| --- | --- |
+| Waiting for two replicas before a result is sent | Not built. With one node lost or slow, every result would wait for the slower of the other two. |
+| The doubt in headers alone, [as the others are](labelling-doubts.md) | The results that matter are decided by then. So this is the one doubt that changes a label, which is true to the case: the rows changed too. |
+| Reloading the views, and sending subscribers the changes | Enough for one who stays on that view. One who moves to another, or comes back, builds on a result that was not the one it had. |
+| Carrying it in the survey | Up to 2 s later, and it needs a rule for what has been heard. A call that is repeated until it commits needs none. |
+| Working out each reader's last affected result | Needless. Every stream downstream is in doubt up to the present, and later headers inherit from there. |
+
+A replica's preview of a base slide was a second copy of its rows, which the cut had left. An outvoted replica no longer answers from it.
+
+`OddReplicaTest` changes a constant in the plan on its way to one simulated node. Subscribers got the odd rows, and then the error, the doubt and the right rows.
+
 ## What stands
 
-- It detects, and does not prevent. The odd replica's rows can reach subscribers, labelled exact, in the second or so before it stops, and a node's shared view may keep them after that. Preventing it means waiting for two replicas, which gives up the spare that hides a fault. A doubt on those results would be the next step.
-- A vertex's wrong rows may already have been saved in a derived stream.
+- It detects, and does not prevent. The odd rows can reach subscribers with no doubt in the second or two before that (`noSubscriberGetsThemWithoutADoubt`). A subscription that has ended by then, or an SQL query, is not told.
+- Digests and unsent reports are on the heap. If the odd node stops before it is found out, nobody learns.
+- In a tie nobody knows which rows are odd, so either may be served, with the doubt.
+- A derived stream keeps the wrong rows that it has saved. Its tasks have the doubt for as long.
 - Counts and blocks are not compared. A partition's `Agreement` covers its saved rows and keys.
 - In a backfill, replicas that are over 16 values apart are not compared until they meet.
 - A tie whose slide is already safe cannot be broken by a third that was down, since that one copies the slide.

@@ -91,6 +91,7 @@ public final class ControlCalls {
     public static final Method<Confirm, Long> CONFIRM_TABLE = edit("confirm-table", Codec.json(Confirm.class));
     public static final Method<Sent, Long> WEBHOOKS_SENT = edit("webhooks-sent", Codec.json(Sent.class));
     public static final Method<Fenced, Long> FENCED = edit("fenced", Codec.json(Fenced.class));
+    public static final Method<SortedMap<Long, Long>, Long> DIFFERED = edit("differed", Codec.LONG.mapTo(Codec.LONG));
     public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));
 
     public static final Method<Apply, Outcome> APPLY = new Method<>(

@@ -1,6 +1,7 @@
 package io.surety.control;
 
 import io.surety.control.catalog.Backups;
+import io.surety.control.catalog.Doubt;
 import io.surety.mesh.Codec;
 import io.surety.operators.Globals;
 import io.surety.operators.rows.RowView;
@@ -224,8 +225,16 @@ public record ResultHeader(
 
     /** One for each cause and source, from its first time to its last. */
     public List<InputFlaw.Doubted> doubts() {
+        return doubts(List.of());
+    }
+
+    /** The same, with differences that may have been found since it was decided. */
+    public List<InputFlaw.Doubted> doubts(List<Doubt> differences) {
         SortedMap<String, InputFlaw.Doubted> joined = new TreeMap<>();
-        InputFlaw.ofKind(InputFlaw.Doubted.class, inputs)
+        Stream.concat(
+                        InputFlaw.ofKind(InputFlaw.Doubted.class, inputs),
+                        differences.stream()
+                                .map(found -> new InputFlaw.Doubted(found.cause(), "", found.from(), found.to())))
                 .forEach(doubt -> joined.merge(
                         doubt.cause() + " " + doubt.source(),
                         doubt,

@@ -17,6 +17,7 @@ import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionHeap;
 import io.surety.cluster.sessions.Inquests;
 import io.surety.cluster.tree.CombiningTree;
+import io.surety.control.ControlCalls;
 import io.surety.control.NodeReport;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
@@ -103,7 +104,7 @@ final class Member {
                 new OperatorHeap(platform),
                 new Guards(platform),
                 new Lacks(),
-                new CrossCheck(links, control, pace));
+                new CrossCheck(links, control, pace, after -> control.edit(ControlCalls.DIFFERED, after)));
         this.requests = new ClientRequests(services);
         this.webhookProgress = new WebhookProgress(services);
         this.upgrades = new Upgrades(links, control);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A reason, other than a gap, why results may lack something. Roots write it into the headers that they decide while it is
- * listed, so changing or ending it revises no label.
+ * listed, so changing or ending it revises no label. Only {@link Cause#DIFFERED} reaches back.
  *
  * @param subject the id of the stream, or of the task, whose rows are in doubt
  * @param from with {@code to}, the time [from, to) that a label names, in epoch seconds
@@ -33,7 +33,9 @@ public record Doubt(
         /** All control nodes were stopped. Nothing shows that their disks have not gone back meanwhile. */
         STOP,
         /** Surety 0.3.0 made the rows, in a way in which it could go wrong. */
-        MISCOUNTED;
+        MISCOUNTED,
+        /** Replicas computed different rows. That is found only after results were decided, so it is also looked up as they are read. */
+        DIFFERED;
 
         public String wireName() {
             return name().toLowerCase(Locale.ROOT);
@@ -51,6 +53,18 @@ public record Doubt(
             return Long.MAX_VALUE;
         }
         return cause == Cause.DECIDED_AGAIN ? through : GlobalWindow.lastHolding(plan, through);
+    }
+
+    /** Whether it is a difference in a task's own rows, or in those of its stream. */
+    public boolean isDifferenceIn(TaskEntry task) {
+        return cause == Cause.DIFFERED && (subject == task.id() || subject == task.streamId());
+    }
+
+    /** Whether such a difference touches a result. */
+    public boolean isDifferenceAt(TaskEntry task, long windowEnd) {
+        return isDifferenceIn(task)
+                && windowEnd > from
+                && windowEnd <= (subject == task.id() ? lastSlide() : lastResult(task.plan()));
     }
 
     /** Long.MAX_VALUE until that is known. */

@@ -5,6 +5,7 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
+import io.surety.query.graph.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ public final class Doubts {
 
     /** What a survey has seen closed trails the clock by the time that the survey took. */
     private static final long SURVEY_LAG_SLIDES = 3;
+
+    /** Nodes need time to learn of a difference, and results are decided meanwhile. */
+    private static final long SPREAD_SLIDES = 3;
 
     private Doubts() {}
 
@@ -81,6 +85,50 @@ public final class Doubts {
         if (from < to) {
             add(draft, new Doubt(subject, Cause.MISCOUNTED, from, to, to, false, draft.version()));
         }
+    }
+
+    /**
+     * Takes the slide after which replicas of a task's rows or of a vertex differed, by its id. The streams that are made from
+     * those may have saved either's. A task's doubt reaches its next result, so that whoever follows it sees one.
+     */
+    public static void noteDifferences(Draft draft, Map<Long, Long> differAfter) {
+        ClusterMap map = draft.map();
+        differAfter.forEach((id, after) -> {
+            map.task(id).ifPresent(task -> {
+                StreamEntry stream = map.stream(task.streamId()).orElseThrow();
+                noteDifference(draft, id, stream, after, to -> task.resultAfter(to - 1));
+                noteDifferenceBeyond(draft, Source.task(task.name()), after);
+            });
+            map.vertex(id)
+                    .ifPresent(entry -> noteDifferenceBeyond(
+                            draft, Source.vertex(entry.vertex().name()), after));
+        });
+    }
+
+    private static void noteDifferenceBeyond(Draft draft, Source source, long after) {
+        Graph graph = new Graph(draft.map());
+        graph.map().startedStreams().stream()
+                .filter(stream -> graph.upstreamOf(Source.stream(stream.name())).contains(source))
+                .forEach(stream -> noteDifference(draft, stream.id(), stream, after, to -> to));
+        draft.record("put " + source.name() + " in doubt after slide " + after, "its replicas computed different rows");
+    }
+
+    /** Several replicas tell of one difference. Each makes it longer, since clients reload their rows when a label changes. */
+    private static void noteDifference(
+            Draft draft, long subject, StreamEntry clock, long after, LongUnaryOperator throughOf) {
+        long from = after;
+        long to = Math.max(after, StreamSchema.slideOf(draft.clockMs(clock))) + SPREAD_SLIDES;
+        List<Doubt> others = new ArrayList<>();
+        for (Doubt listed : draft.map().backups().doubts()) {
+            if (listed.subject() == subject && listed.cause() == Cause.DIFFERED && listed.to() >= after) {
+                from = Math.min(from, listed.from());
+                to = Math.max(to, listed.to() + 1);
+            } else {
+                others.add(listed);
+            }
+        }
+        replace(draft, others.stream());
+        add(draft, new Doubt(subject, Cause.DIFFERED, from, to, throughOf.applyAsLong(to), false, draft.version()));
     }
 
     /** Follows the stops. Called after every survey, once that has noted what is closed. */

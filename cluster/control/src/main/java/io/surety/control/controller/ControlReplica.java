@@ -12,6 +12,7 @@ import io.surety.control.SenderCalls;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.CleanStart;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Doubts;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.edits.Partitioning;
@@ -245,6 +246,7 @@ public final class ControlReplica {
                 fenced -> controller()
                         .edit(draft -> Partitioning.recordFence(
                                 draft, fenced.streamId(), fenced.partition(), fenced.slide())));
+        office.serve(ControlCalls.DIFFERED, after -> controller().edit(draft -> Doubts.noteDifferences(draft, after)));
         office.serve(ControlSnapshot.PIN, id -> edit(draft -> Backups.pin(draft, id)));
         office.serve(ControlSnapshot.RENEW, id -> edit(draft -> Backups.renew(draft, id)));
         office.serve(ControlSnapshot.RELEASE, id -> edit(draft -> Backups.release(draft, id)));

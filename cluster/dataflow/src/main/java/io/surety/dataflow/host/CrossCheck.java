@@ -22,11 +22,18 @@ import java.util.stream.IntStream;
 
 /**
  * Fetches the digests of what the other replicas have computed, so that each {@link Examination} can judge its own. It
- * makes one call a second to each of them, however many feeds they share. Used on the main loop.
+ * makes one call a second to each of them, however many feeds they share. It passes on the differences that they
+ * find. Used on the main loop.
  */
 public final class CrossCheck {
     private static final long PERIOD_MS = 1_000;
     private static final long PATIENCE_MS = 1_000;
+
+    /** Whoever must know that readers may have had rows which differ. */
+    public interface Authority {
+        /** Takes the slide after which they differ, by the id of their task or vertex. It is asked again if it fails. */
+        CompletableFuture<?> tell(SortedMap<Long, Long> differAfter);
+    }
 
     /** For the slides past one. */
     record Question(FeedId feed, long after) {}
@@ -52,13 +59,17 @@ public final class CrossCheck {
     private final Loop loop;
     private final FeedDirectory directory;
     private final BackgroundPace pace;
+    private final Authority authority;
     private final Map<FeedId, Examination> examined = new LinkedHashMap<>();
+    private final SortedMap<Long, Long> untold = new TreeMap<>();
+    private boolean telling;
 
-    public CrossCheck(Links links, FeedDirectory directory, BackgroundPace pace) {
+    public CrossCheck(Links links, FeedDirectory directory, BackgroundPace pace, Authority authority) {
         this.links = links;
         this.loop = links.platform().mainLoop();
         this.directory = directory;
         this.pace = pace;
+        this.authority = authority;
         links.rpc()
                 .serve(
                         DIGESTS,
@@ -75,6 +86,26 @@ public final class CrossCheck {
     /** Safe on any loop. */
     void remove(Examination examination) {
         loop.execute(() -> examined.remove(examination.feed(), examination));
+    }
+
+    /** Safe on any loop. */
+    void differs(FeedId feed, long after) {
+        loop.execute(() -> {
+            untold.merge(feed.owner(), after, Math::min);
+            tell();
+        });
+    }
+
+    private void tell() {
+        if (!telling && !untold.isEmpty()) {
+            SortedMap<Long, Long> news = new TreeMap<>(untold);
+            untold.clear();
+            telling = true;
+            Async.insist(loop, () -> true, () -> authority.tell(news), _ -> {
+                telling = false;
+                tell();
+            });
+        }
     }
 
     private Claim answer(Question question) {

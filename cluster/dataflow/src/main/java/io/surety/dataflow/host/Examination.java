@@ -28,6 +28,9 @@ final class Examination {
 
         /** It or a peer is wrong, and nothing says which. Null once that is over. */
         void disputed(@Nullable String why);
+
+        /** Readers may have had other slides past this one than they would get now. */
+        void differs(long after);
     }
 
     private record Output(Span digests, boolean computed) {
@@ -95,6 +98,7 @@ final class Examination {
         }
         Output own = output;
         String before = whyDisputed();
+        long disputedBefore = firstDisputed();
         disputes.entrySet().removeIf(dispute -> {
             Claim claim = claims.get(dispute.getKey());
             return !peers.contains(dispute.getKey()) || (claim != null && claim.run() != dispute.getValue().run);
@@ -127,6 +131,11 @@ final class Examination {
         if (before == null && why != null) {
             report(why);
         }
+        // At its end, readers may still hold the slides of the side that has gone.
+        if ((before == null) != (why == null)) {
+            long after = Math.min(disputedBefore, firstDisputed()) - 1;
+            loop.execute(() -> subject.differs(after));
+        }
         if (before != null || why != null) {
             loop.execute(() -> subject.disputed(why));
         }
@@ -154,8 +163,13 @@ final class Examination {
             forget();
             subject.disputed(null);
             subject.outvoted(keptThrough, own.computed ? why : null);
+            subject.differs(keptThrough);
             givingUp = false;
         });
+    }
+
+    private long firstDisputed() {
+        return disputes.values().stream().mapToLong(Dispute::slide).min().orElse(Long.MAX_VALUE);
     }
 
     private @Nullable String whyDisputed() {

@@ -199,6 +199,16 @@ public final class FeedPart
     }
 
     @Override
+    public void differs(long after) {
+        node.crossCheck().differs(feed.id(), after);
+    }
+
+    /** Whether what it has computed is to be forgotten. */
+    public boolean isOutvoted() {
+        return outvoted != null;
+    }
+
+    @Override
     public void wake() {
         if (!copier.copying()) {
             pacer.review();

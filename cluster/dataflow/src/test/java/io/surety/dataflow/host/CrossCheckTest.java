@@ -11,6 +11,7 @@ import io.surety.dataflow.load.BackgroundPace;
 import io.surety.dataflow.load.LoadMeter;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Work;
+import io.surety.mesh.Async;
 import io.surety.mesh.Links;
 import io.surety.mesh.Mesh;
 import io.surety.operators.graph.Inputs;
@@ -64,6 +65,7 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
         run(30);
 
         replicas.forEach(replica -> assertThat(replica.trouble()).isNull());
+        replicas.forEach(replica -> assertThat(replica.told).isEmpty());
         replicas.forEach(Replica::assertRight);
     }
 
@@ -78,6 +80,7 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
 
         assertThat(odd.trouble()).contains("at slide " + BAD, "otherwise than n1, n2, which agree");
         assertThat(odd.computedThrough).isEqualTo(computed).isLessThanOrEqualTo(BAD + 2);
+        assertThat(odd.told).isNotEmpty().allMatch(after -> after < BAD && after >= BAD - 3);
         sound.forEach(replica -> assertThat(replica.trouble()).isNull());
         replicas.forEach(Replica::assertRight);
     }
@@ -91,6 +94,7 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
         run(20);
 
         assertThat(storing.trouble()).isNull();
+        assertThat(storing.told).isNotEmpty();
         replicas.forEach(Replica::assertRight);
     }
 
@@ -130,12 +134,14 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
         mesh.machine(0).pause(10_000);
         run(9);
         assertThat(sound.trouble()).contains("no third replica");
+        assertThat(sound.told).containsExactly(BAD - 1);
 
         replicas.remove(odd);
         odd.loop.execute(odd.part::delete);
         run(5);
 
         assertThat(sound.trouble()).isNull();
+        assertThat(sound.told).containsExactly(BAD - 1, BAD - 1);
         sound.assertRight();
     }
 
@@ -174,7 +180,9 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
         final PartLoop loop;
         final FeedPart part;
         Duty duty = new Duty(0, Long.MAX_VALUE, false, false, true, false, false, List.of());
+        final List<Long> told = new ArrayList<>();
         long computedThrough;
+        boolean refusedOnce;
 
         Replica(int index, LongFunction<String> rows) {
             this.index = index;
@@ -192,12 +200,20 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
                             new OperatorHeap(platform),
                             new Guards(platform),
                             new Lacks(),
-                            new CrossCheck(links, directory, pace)));
+                            new CrossCheck(links, directory, pace, this::hear)));
             loop = new LoadMeter(platform, pace).loopOf("part", new Work.Ingest(1), List.of());
             Wiring wiring = new Wiring(_ -> new Writer(rows), null, (_, _, _) -> null);
             Job job = new Job(7, "the rows", HashRange.ALL, 0);
             part = on(loop, () -> new FeedPart(hosting, loop, ROWS, job, CrossCheckTest.this, wiring, duty));
             replicas.add(this);
+        }
+
+        private CompletableFuture<?> hear(Map<Long, Long> differAfter) {
+            if (!refusedOnce) {
+                refusedOnce = true;
+                return Async.unavailable("there is no controller");
+            }
+            return CompletableFuture.completedFuture(told.add(differAfter.get(ROWS.owner())));
         }
 
         Replica expectingErrors() {

@@ -97,7 +97,9 @@ class FeedPartTest implements FeedDirectory, LocalBlocks {
                     new OperatorHeap(platform),
                     new Guards(platform),
                     new Lacks(),
-                    on(platform.mainLoop(), () -> new CrossCheck(links, directory, pace)));
+                    on(
+                            platform.mainLoop(),
+                            () -> new CrossCheck(links, directory, pace, CompletableFuture::completedFuture)));
             loop = new LoadMeter(platform, pace).loopOf("part", new Work.Ingest(1), List.of());
             Wiring wiring = new Wiring(_ -> new Loader(), null, (_, _, _) -> null);
             Job job = new Job(7, "the rows", HashRange.ALL, 0);

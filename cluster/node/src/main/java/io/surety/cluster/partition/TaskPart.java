@@ -101,7 +101,7 @@ final class TaskPart {
     private <T> CompletableFuture<T> next(
             long after, long limit, Function<Span, T> fromChanges, Supplier<CompletableFuture<T>> fromFeed) {
         long result = task.resultAfter(after);
-        return result <= limit && KeyedOperators.baseOf(task.plan(), start + 1, result) == result
+        return result <= limit && !part.isOutvoted() && KeyedOperators.baseOf(task.plan(), start + 1, result) == result
                 ? preview.answer(after, fromChanges, fromFeed)
                 : fromFeed.get();
     }

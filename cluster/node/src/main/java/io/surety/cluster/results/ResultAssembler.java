@@ -1,6 +1,7 @@
 package io.surety.cluster.results;
 
 import io.surety.control.ResultHeader;
+import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
@@ -68,12 +69,16 @@ final class ResultAssembler {
             throw FailedSlide.at(windowEnd, failure);
         }
         ResultHeader header = header();
+        Backups backups = reading.feeds.backups();
         return new ResultLines(
                 task.oneOff() ? "query" : task.name(),
                 task.revision(),
                 windowEnd,
                 header,
-                header.gaps(reading.feeds.backups().gapsIn(task, windowEnd)),
+                header.gaps(backups.gapsIn(task, windowEnd)),
+                header.doubts(backups.doubts().stream()
+                        .filter(doubt -> doubt.isDifferenceAt(task, windowEnd))
+                        .toList()),
                 globalsAt(header, windowEnd),
                 view(),
                 nextChange());

@@ -36,6 +36,7 @@ final class ResultLines {
             long windowEnd,
             ResultHeader header,
             List<InputFlaw.Gap> gaps,
+            List<InputFlaw.Doubted> doubts,
             Globals globals,
             RowView view,
             long nextChange) {
@@ -49,7 +50,7 @@ final class ResultLines {
         text(
                 out,
                 "{\"task\":" + Json.MAPPER.writeValueAsString(task) + ",\"window_end\":" + windowEnd + ",\"revision\":"
-                        + revision + ",\"quality\":{" + quality(header, globals) + gap(gaps) + doubts(header.doubts())
+                        + revision + ",\"quality\":{" + quality(header, globals) + gap(gaps) + doubts(doubts)
                         + "},\"decided_at\":"
                         + BigDecimal.valueOf(header.decidedAtMs(), 3).toPlainString() + ",\"slide_readings\":"
                         + header.slideReadings(globals) + ",");

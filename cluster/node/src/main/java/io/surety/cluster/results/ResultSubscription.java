@@ -92,6 +92,10 @@ final class ResultSubscription implements Subscription {
         return new SuretyException(ErrorCode.NOT_FOUND, "the task was deleted");
     }
 
+    long taskId() {
+        return taskId;
+    }
+
     TaskViews views() {
         return views;
     }

@@ -4,7 +4,9 @@ import io.surety.api.ResultQuery;
 import io.surety.api.Subscription;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
+import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Doubt;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.TaskEntry;
@@ -42,6 +44,7 @@ public final class Subscriptions {
     private final Loop loop;
     private final Set<ResultSubscription> open = new LinkedHashSet<>();
     private final Map<ViewKind, TaskViews> shared = new HashMap<>();
+    private List<Doubt> knownDoubts = List.of();
 
     public Subscriptions(NodeServices services) {
         this.services = services;
@@ -53,8 +56,33 @@ public final class Subscriptions {
                 List.copyOf(open).forEach(subscription -> subscription.end(peers.cutOffError()));
             }
         });
+        services.control().onChange(this::endThoseThatMayDiffer);
         KeyRows.serve(services);
         endStarved(Set.of());
+    }
+
+    /** Their views may hold an odd replica's rows, and so may their subscribers, whom no change would put right. */
+    private void endThoseThatMayDiffer() {
+        ClusterMap map = services.control().map();
+        List<Doubt> before = knownDoubts;
+        knownDoubts = map.backups().doubts();
+        if (knownDoubts.equals(before)) {
+            return;
+        }
+        for (Doubt doubt : knownDoubts) {
+            if (!before.contains(doubt)) {
+                map.tasks().stream().filter(doubt::isDifferenceIn).forEach(task -> endAllOf(task, doubt));
+            }
+        }
+    }
+
+    private void endAllOf(TaskEntry task, Doubt difference) {
+        shared.keySet().removeIf(kind -> kind.taskId() == task.taskId());
+        SuretyException cause = SuretyException.unavailable("replicas computed different rows, so results after "
+                + difference.from() + " may have been wrong; read them again");
+        List.copyOf(open).stream()
+                .filter(subscription -> subscription.taskId() == task.taskId())
+                .forEach(subscription -> subscription.end(cause));
     }
 
     /** Another node may have time for what higher priorities keep this one from writing. One look may catch a pause's end. */

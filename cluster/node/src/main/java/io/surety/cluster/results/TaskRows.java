@@ -1,5 +1,6 @@
 package io.surety.cluster.results;
 
+import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
@@ -30,7 +31,7 @@ final class TaskRows {
     private FeedCursor globals;
     private long rowsAt = Long.MIN_VALUE;
     private long preparedFor = Long.MIN_VALUE;
-    private long knownGaps;
+    private List<? extends Record> knownUpsets = List.of();
 
     TaskRows(TaskFeeds feeds, TaskEntry task, HashRange share) {
         this(feeds, task, share, new RowView(task.plan(), share));
@@ -64,7 +65,7 @@ final class TaskRows {
         boolean ready = globals.reaches(windowEnd, FeedReader.PATIENCE_FOR_KNOWN_MS);
         List<PartitionEntry> wanted =
                 owners.stream().filter(owner -> owner.keys().overlaps(share)).toList();
-        dropAllBut(hasNewGap() ? List.of() : wanted);
+        dropAllBut(mayHoldOtherRows() ? List.of() : wanted);
         feeds.follow(wanted);
         for (PartitionEntry owner : wanted) {
             int partition = owner.number();
@@ -134,13 +135,15 @@ final class TaskRows {
                 + rows.values().stream().mapToLong(FeedCursor::heapBytes).sum();
     }
 
-    /** Rows are made again without readings that were lost, and later changes then build on those. */
-    private boolean hasNewGap() {
-        long before = knownGaps;
-        knownGaps = feeds.backups().gaps().stream()
-                .filter(gap -> gap.streamId() == task.streamId())
-                .count();
-        return knownGaps != before;
+    /** Rows are made again without readings that were lost, or replace an odd replica's. Later changes then build on those. */
+    private boolean mayHoldOtherRows() {
+        List<? extends Record> before = knownUpsets;
+        Backups backups = feeds.backups();
+        knownUpsets = Stream.concat(
+                        backups.gaps().stream().filter(gap -> gap.streamId() == task.streamId()),
+                        backups.doubts().stream().filter(doubt -> doubt.isDifferenceIn(task)))
+                .toList();
+        return !knownUpsets.equals(before);
     }
 
     /** The rows of a partition that was split give way to its children's, in the same result. */

@@ -17,6 +17,11 @@ import tools.jackson.databind.JsonNode;
 record ResultLine(byte[] bytes, int start, int end, long windowEnd, String standing, boolean namesRows) {
     static final String FAILED = "failed";
 
+    /** Whether replicas computed it differently, so that a receiver may have had other rows for it. */
+    boolean differed() {
+        return standing.contains("{\"cause\":\"differed\"");
+    }
+
     static List<ResultLine> allIn(byte[] lines) {
         List<ResultLine> all = new ArrayList<>();
         for (int start = 0, end = 0; end < lines.length; end++) {

@@ -105,7 +105,7 @@ final class Sender implements Runnable {
         /** That of the result before; null at the first. */
         private @Nullable String standing;
 
-        /** Returns the window_end at which it did. */
+        /** Returns the window_end at which it did, or that of a result which no changes may build on. */
         long untilTheQueryFails(long first) throws InterruptedException, Undelivered {
             ResultQuery.Leaps leaps = ResultLine.FAILED.equals(standing)
                     ? ResultQuery.Leaps.OVER_IDLE_AND_FAILED
@@ -128,7 +128,11 @@ final class Sender implements Runnable {
                 }
                 for (boolean whole = true; ; ) {
                     for (ResultLine line : ResultLine.allIn(await(subscription.next()))) {
+                        boolean wasSent = line.windowEnd() < cursor.owedFrom();
                         take(line, whole, subscription);
+                        if (wasSent && line.differed()) {
+                            return line.windowEnd();
+                        }
                         whole = false;
                     }
                 }

@@ -22,7 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
-/** A node with one webhook. Its task has a result for each letter: C changes a row, Q does not, G has other globals, W is incomplete, D has a doubt, F fails, and a dash is left out for one who leaps over it. */
+/** A node with one webhook. Its task has a result for each letter: C changes a row, Q does not, G has other globals, W is incomplete, D has a doubt, X has differed, F fails, and a dash is left out for one who leaps over it. */
 final class ScriptedNode implements Webhooks {
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
     final CompletableFuture<Boolean> dropped = new CompletableFuture<>();
@@ -146,7 +146,11 @@ final class ScriptedNode implements Webhooks {
                         """.formatted(
                                 windowEnd,
                                 kind != 'W',
-                                kind == 'D' ? ",\"doubts\":[{\"cause\":\"stop\"}]" : "",
+                                switch (kind) {
+                                    case 'D' -> ",\"doubts\":[{\"cause\":\"stop\"}]";
+                                    case 'X' -> ",\"doubts\":[{\"cause\":\"differed\"}]";
+                                    default -> "";
+                                },
                                 kind == 'G' ? 2 : 1,
                                 kind == 'C' || kind == '-' ? "[[1]]" : "[]")
                         .getBytes(UTF_8));

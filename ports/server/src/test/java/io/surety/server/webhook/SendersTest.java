@@ -113,6 +113,12 @@ class SendersTest {
     }
 
     @Test
+    void noChangesBuildOnADeliveryThatMayHaveHadOtherRows() throws InterruptedException {
+        run("CXXXQC", 0, after(1)).awaitEnd();
+        assertThat(deliveries()).containsExactly("2 whole", "4", "5");
+    }
+
+    @Test
     void aDeliveryIsRepeatedUntilItIsTakenAndAnotherNodeRepeatsItAlike() throws InterruptedException {
         statuses.addAll(List.of(200, 500, 307, 404));
         assertThat(run("CCQC", 0, Cursor.before(0)).awaitEnd().cause()).isNull();
