@@ -20,6 +20,10 @@
 
 ## Held seconds
 
+- [The rest of the outages that spread](losses-of-a-whole-fleet.md)
+- [A hold reloaded a median's window](a-copy-of-the-window.md)
+- [A new home's row lacked readings after a split in a hold](newcomer-after-a-split.md)
+- [`keys: silent` broke a short ceiling while a partition was down](ceiling-with-a-lost-partition.md)
 - [A backlog that outgrew the heap was lost unless it came oldest first](backlog-past-the-heap.md)
 - [Backlogs that `outage` did not save](backlogs-that-are-not-held.md)
 - [A full hold refuses its oldest second once its room shrinks](full-hold-whose-room-shrinks.md)
@@ -71,35 +75,21 @@
 - [A window over a task waited for labels that had expired](labels-that-had-expired.md)
 - [A COUNT(*) of zero](a-count-of-zero.md)
 - [A task and its namesake](a-task-and-its-namesake.md)
-- [`keys: silent` broke a short ceiling while a partition was down](ceiling-with-a-lost-partition.md)
 - [A reader overstated its coverage](coverage-of-a-reader.md)
 - [Homes with no known rows counted as nothing](coverage-of-unknown-rows.md)
 - [An exact task gave approximate results](exact-reader-of-approximate-history.md)
 - [Filters that print alike](filters-that-print-alike.md)
 - [Joins that double](joins-that-double.md)
-- [A new home's row lacked readings after a split in a hold](newcomer-after-a-split.md)
 - [Partial sums that wrapped](partial-sums-that-wrapped.md)
 - [The rows of an unread INTEGRAL](rows-of-an-unread-integral.md)
 - [The type of a joined key](the-type-of-a-joined-key.md)
 - [A join to an unstarted table kept all history](unstarted-table-keeps-history.md)
-- [A hold reloaded a median's window](a-copy-of-the-window.md)
 - [`globals` was empty after a further join](globals-after-a-join.md)
-- [The rest of the outages that spread](losses-of-a-whole-fleet.md)
 - [A new join skipped a window despite `retain`](new-join-skipped-a-window.md)
 - [A mapping's `set` saved `1.10` as `1.1`](constants-as-written.md)
-- [A task that began afresh skipped results whose readings were retained](fresh-start-skipped-results.md)
-- [Lost seconds had a `gap` only if some task had counted them](gap-from-lost-logs.md)
-- [A new stream kept a cleanly stopped node out](group-newer-than-a-clean-stop.md)
-- [A stalled node was excused as overloaded](heir-that-never-worked.md)
-- [A message that was kept as refused counted](kept-message-that-counted.md)
-- [Leaders resigned in turn around one overloaded voter](leaders-around-a-needed-voter.md)
-- [Upgrading clusters that have the faults of 0.3.0](leftovers-of-0.3.0.md)
 - [A task's own `window_time` was lost to its readers](own-column-named-window-time.md)
-- [The record lost an absent node's refusals when their stream was deleted](refusals-of-a-deleted-stream.md)
-- [One value was rounded two ways in one query](repairs-that-missed-places.md)
 - [A task that shared a step skipped retained readings](shared-steps-and-history.md)
 - [An aggregate that nothing read failed a join](unread-aggregates-of-joins.md)
-- [A large second between two steps ran a node out of heap](large-seconds-between-steps.md)
 - [A new stream hid a task that was being read](stream-that-hid-a-task.md)
 - [`COUNT(*) / 60.` was truncated](number-with-a-trailing-point.md)
 
@@ -176,6 +166,7 @@
 
 ## MQTT
 
+- [A message that was kept as refused counted](kept-message-that-counted.md)
 - [An array's item was not read, and one bad value refused a whole message](array-items-and-flawed-json.md)
 - [Readings stamped on arrival were refused as late](arrival-is-late.md)
 - [A resent message with no time counted twice](arrival-resends.md)
@@ -275,6 +266,7 @@
 
 ## Old and empty disks
 
+- [A new stream kept a cleanly stopped node out](group-newer-than-a-clean-stop.md)
 - [A backup of a history that was given up](abandoned-history.md)
 - [Three empty replicas founded their group again](empty-replicas.md)
 - [A node that missed 16 starts was taken for one from another history](eras-ordered-by-one-clock.md)
@@ -293,6 +285,8 @@
 
 ## Moves and removals
 
+- [Lost seconds had a `gap` only if some task had counted them](gap-from-lost-logs.md)
+- [A task that began afresh skipped results whose readings were retained](fresh-start-skipped-results.md)
 - [A removal that failed had still banned the node](failed-remove.md)
 - [A move to a node whose disk hangs was never given up](hung-disk-moves.md)
 - [The limits of a cluster ignored zones](limits-and-zones.md)
@@ -327,6 +321,8 @@
 
 ## Overload
 
+- [Leaders resigned in turn around one overloaded voter](leaders-around-a-needed-voter.md)
+- [A stalled node was excused as overloaded](heir-that-never-worked.md)
 - [A cold start gets on-time readings refused](cold-start-and-many-partitions.md)
 - [Many low priorities made a high one late](low-priorities-crowd-out-a-high-one.md)
 - [Nodes added in an overload got readings refused](nodes-added-in-an-overload.md)
@@ -339,6 +335,7 @@
 
 ## The heap
 
+- [A large second between two steps ran a node out of heap](large-seconds-between-steps.md)
 - [Keeping a flood within the heap](heap-limits.md)
 - [A year of backfill filled every heap](indexes-on-the-heap.md)
 - [Two limits that were not limits](ports-and-replies.md)
@@ -367,6 +364,7 @@
 
 ## Upgrades
 
+- [Upgrading clusters that have the faults of 0.3.0](leftovers-of-0.3.0.md)
 - [A backfill by the last release left the gap before going live unheld](backfill-across-the-upgrade.md)
 - [The upgrade counted every retained result again](counted-again-at-the-upgrade.md)
 - [A slide that a release had failed has a result after the upgrade](failed-slide-served-after-the-upgrade.md)
@@ -385,6 +383,7 @@
 
 ## Commands, the record and the dashboard
 
+- [The record lost an absent node's refusals when their stream was deleted](refusals-of-a-deleted-stream.md)
 - [Three commands that misled](command-line-truth.md)
 - [The dashboard showed a deleted task under a new one's name](dashboard-and-reused-names.md)
 - [A dashboard that outlives its node](dashboard-failover.md)
@@ -440,6 +439,7 @@
 
 ## Checks and costs of fixes
 
+- [One value was rounded two ways in one query](repairs-that-missed-places.md)
 - [Causes that could fail CI now and then](steadier-ci.md)
 - [What the first fixes cost, and what was left out](first-fixes-of-0.3.md)
 - [What the later fixes cost](second-fixes-of-0.3.md)
