@@ -1,5 +1,8 @@
 package io.surety.simulation;
 
+import java.util.function.Function;
+import java.util.Optional;
+import io.surety.reference.AlertModel;
 import io.surety.reference.QueryModel;
 import io.surety.reference.TableModel;
 import java.math.BigDecimal;
@@ -45,6 +48,12 @@ final class RandomGraph {
         }
     }
 
+    /** As a manifest's field, and as a model. */
+    private record Alert(String field, AlertModel.Rule rule) {}
+
+    /** Whether half the tasks from now on have an alert. */
+    boolean withAlerts;
+
     final Map<String, Query> tasks = new LinkedHashMap<>();
 
     /** By task and window_end, the revision that the cluster says made a result. The models ask only when they are checked. */
@@ -52,6 +61,9 @@ final class RandomGraph {
 
     /** By task, from revision 1 on. */
     private final Map<String, List<Query>> revisions = new HashMap<>();
+
+    /** The same for the tasks that have one. */
+    private final Map<String, List<Alert>> alerts = new HashMap<>();
 
     /** Those that the query which is being drawn may read. */
     private List<String> readable = List.of();
@@ -71,8 +83,46 @@ final class RandomGraph {
         String name = "t" + tasks.size();
         revisions.put(name, new ArrayList<>(List.of(query)));
         QueryModel model = QueryModel.revised(query.model.slideSeconds(), end -> revisionAt(name, end).model);
-        tasks.put(name, new Query(query.sql, query.labels, query.keys, model));
+        if (!withAlerts || query.labels.contains("since") || (!alerts.isEmpty() && random.nextBoolean())) {
+            tasks.put(name, new Query(query.sql, query.labels, query.keys, model));
+            return manifestOf(name, query, 1);
+        }
+        List<Alert> own = new ArrayList<>(List.of(alertOn(query)));
+        alerts.put(name, own);
+        QueryModel firing = AlertModel.over(
+                model, query.keys, () -> madeBy.get(name).firstKey(), end -> own.get(numberAt(name, end) - 1).rule);
+        tasks.put(name, new Query(query.sql, plus(query.labels, List.of("since")), query.keys, firing));
         return manifestOf(name, query, 1);
+    }
+
+    /** Remainders, since they are true now and then whatever the values' scale. One of seven makes a condition null. */
+    private Alert alertOn(Query query) {
+        long slide = query.model.slideSeconds();
+        long fires = 1L + random.nextInt(4);
+        long clears = random.nextInt(4);
+        long forSeconds = slide * random.nextInt(4);
+        long clearForSeconds = slide * random.nextInt(4);
+        long forgetSeconds = random.nextBoolean() ? 1 + random.nextInt(8) : 86_400;
+        Function<Map<String, Object>, Optional<Long>> told = row ->
+                Optional.ofNullable((Long) row.get("a")).map(Math::abs).filter(a -> a % 7 != 6);
+        String value = "CASE WHEN MOD(ABS(a), 7) <> 6 THEN ABS(a) END";
+        return new Alert(
+                ", alert: {when: 'MOD(%s, 5) < %d', for: %ds, %sclear_for: %ds, forget: %ds}"
+                        .formatted(
+                                value,
+                                fires,
+                                forSeconds,
+                                clears == 0 ? "" : "clear: 'MOD(ABS(a), 4) < %d', ".formatted(clears),
+                                clearForSeconds,
+                                forgetSeconds),
+                new AlertModel.Rule(
+                        row -> told.apply(row).map(a -> a % 5 < fires),
+                        forSeconds,
+                        row -> clears == 0
+                                ? told.apply(row).map(a -> a % 5 >= fires)
+                                : Optional.ofNullable((Long) row.get("a")).map(a -> Math.abs(a) % 4 < clears),
+                        clearForSeconds,
+                        forgetSeconds));
     }
 
     /** Gives some task an unrelated query of the same shape, or if the cluster takes none of those, a variant of its own. */
@@ -80,6 +130,7 @@ final class RandomGraph {
         String name = pick(tasks.keySet());
         List<Query> earlier = revisions.get(name);
         Query old = earlier.getLast();
+        Optional.ofNullable(alerts.get(name)).ifPresent(own -> own.add(alertOn(old)));
         readable =
                 tasks.keySet().stream().takeWhile(other -> !other.equals(name)).toList();
         Query variant = selected(
@@ -115,15 +166,19 @@ final class RandomGraph {
     }
 
     Query revisionAt(String task, long windowEnd) {
-        if (newestRevisionOf(task) == 1) {
-            return revisions.get(task).getFirst();
-        }
-        Map.Entry<Long, Integer> known = madeBy.get(task).floorEntry(windowEnd);
-        return revisions.get(task).get((known == null ? madeBy.get(task).firstEntry() : known).getValue() - 1);
+        return revisions.get(task).get(numberAt(task, windowEnd) - 1);
     }
 
-    private static String manifestOf(String name, Query query, int revision) {
-        return "tasks: {%s: {sql: \"%s\", contract: {ceiling: 6s}, revision: %d}}".formatted(name, query.sql, revision);
+    private int numberAt(String task, long windowEnd) {
+        if (newestRevisionOf(task) == 1) {
+            return 1;
+        }
+        Map.Entry<Long, Integer> known = madeBy.get(task).floorEntry(windowEnd);
+        return (known == null ? madeBy.get(task).firstEntry() : known).getValue();
+    }
+
+    private String manifestOf(String name, Query query, int revision) {
+        return "tasks: {%s: {sql: \"%s\", contract: {ceiling: 6s}, revision: %d%s}}".formatted(name, query.sql, revision, alerts.containsKey(name) ? alerts.get(name).getLast().field : "");
     }
 
     private Query query(int depth) {

@@ -21,6 +21,9 @@ import tools.jackson.databind.JsonNode;
 class RandomGraphsTest {
     private Grid grid;
     private RandomGraph graph;
+    
+    /** Set surety.alerts to give every test's graph alerts. */
+    private boolean withAlerts = Boolean.getBoolean("surety.alerts");
 
     static LongStream seeds() {
         return Seeds.of("surety.graphs", "1-4");
@@ -145,6 +148,20 @@ class RandomGraphsTest {
         check(nowMs / 1000 + 30);
     }
 
+    @ParameterizedTest
+    @MethodSource("seedsOfRevisions")
+    void alertsRevisedThroughFaultsAndSplits(long seed) {
+        withAlerts = true;
+        revisedThroughFaultsAndSplits(seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seedsOfRevisions")
+    void alertsRevisedUnderManualClocksAndThroughARestore(long seed) {
+        withAlerts = true;
+        revisedUnderManualClocksAndThroughARestore(seed);
+    }
+
     private void sendFor(int seconds) {
         for (int second = 0; second < seconds; second++) {
             grid.sendAt(grid.simulation.nowMs() - 500);
@@ -155,6 +172,7 @@ class RandomGraphsTest {
     private void start(long seed, String terms, int tasks) {
         grid = new Grid(seed, 3 + Math.floorMod(seed, 3));
         graph = new RandomGraph(grid, seed);
+        graph.withAlerts = withAlerts;
         grid.declare(terms);
         addTasks(tasks);
     }

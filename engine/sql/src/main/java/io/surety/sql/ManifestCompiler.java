@@ -4,6 +4,7 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.query.manifest.AlertDefinition;
 import io.surety.query.manifest.CatalogSize;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.Durations;
@@ -12,11 +13,14 @@ import io.surety.query.manifest.Replanner;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;
+import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Schedule;
+import io.surety.sql.bind.AlertBinder;
 import io.surety.sql.bind.BoundQuery;
 import io.surety.sql.bind.Catalog;
 import io.surety.sql.bind.Refusal;
 import io.surety.sql.lower.PlannedQuery;
+import io.surety.sql.manifest.AlertFields;
 import io.surety.sql.manifest.ContractFields;
 import io.surety.sql.manifest.Entry;
 import io.surety.sql.manifest.InputContracts;
@@ -33,6 +37,7 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads, checks and plans manifests. Thread-safe; slow when cold, so keep it off the node's loops. */
@@ -77,7 +82,7 @@ public final class ManifestCompiler {
             }
             String name = Upstream.nameOfQuery(id);
             ManifestCompiler compiler = new ManifestCompiler(current, Entry.parse("{}"));
-            PlannedQuery query = compiler.requireRoom(compiler.plan(sql, "_of_" + name));
+            PlannedQuery query = compiler.requireRoom(compiler.plan(sql, null, "_of_" + name));
             return new TaskDefinition(
                     name, sql, INNER, INNER.ceilingMs(), query.stream(), query.plan(), query.upstream());
         } catch (Refusal refusal) {
@@ -110,6 +115,9 @@ public final class ManifestCompiler {
             ObjectNode out = tasks.putObject(task.name()).put("sql", task.sql());
             ContractFields.write(task.contract(), out.putObject("contract"));
             out.put("retain", Durations.format(task.retainMs()));
+            if (task.alert() != null) {
+                AlertFields.write(task.alert(), out.putObject("alert"));
+            }
             if (task.revision() > 1) {
                 out.put("revision", task.revision());
             }
@@ -190,7 +198,7 @@ public final class ManifestCompiler {
     }
 
     private TaskDefinition task(Entry entry) {
-        String name = entry.withFields("sql", "contract", "retain", "from", "revision")
+        String name = entry.withFields("sql", "contract", "retain", "from", "revision", "alert")
                 .checkedName();
         String sql = entry.get("sql").text();
         if (sql.length() > MAX_SQL_CHARS) {
@@ -199,6 +207,7 @@ public final class ManifestCompiler {
         Contract contract = ContractFields.read(entry.get("contract"));
         long retainMs = ContractFields.retainMs(entry.get("retain"));
         int revision = ContractFields.revision(entry.get("revision"));
+        AlertDefinition alert = AlertFields.read(entry, contract);
         boolean runs =
                 current.tasks().stream().anyMatch(running -> running.name().equals(name));
         Long asked = ContractFields.from(entry.get("from"));
@@ -207,6 +216,7 @@ public final class ManifestCompiler {
         for (TaskDefinition running : current.tasks()) {
             if (running.name().equals(name)
                     && running.sql().strip().equals(sql.strip())
+                    && Objects.equals(running.alert(), alert)
                     && running.revision() >= revision
                     && keepsItsSchema(running.stream())) {
                 return running.withTerms(contract, retainMs).withRevision(revision);
@@ -215,7 +225,9 @@ public final class ManifestCompiler {
         try {
             // The steps that other tasks have began later than this one may, and must not wait for its past.
             String own = "_of_" + name + (revision == 1 ? "" : "_" + revision);
-            PlannedQuery query = requireRoom(from == null ? planWithHistory(sql, own, runs) : plan(sql, own));
+            AlertBinder alerts = alert == null ? null : new AlertBinder(entry, revision, alert, alertPlanOf(name));
+            PlannedQuery query =
+                    requireRoom(from == null ? planWithHistory(sql, alerts, own, runs) : plan(sql, alerts, own));
             if (from != null && !query.plan().schedule().isEnd(from)) {
                 Schedule ends = query.plan().schedule();
                 throw entry.get("from")
@@ -223,7 +235,16 @@ public final class ManifestCompiler {
                                 + ends.endAfter(from));
             }
             return new TaskDefinition(
-                    name, sql, contract, retainMs, query.stream(), query.plan(), query.upstream(), from, revision);
+                    name,
+                    sql,
+                    contract,
+                    retainMs,
+                    query.stream(),
+                    query.plan(),
+                    query.upstream(),
+                    from,
+                    revision,
+                    alert);
         } catch (Refusal refusal) {
             throw new SuretyException(
                     ErrorCode.UNSUPPORTED_QUERY, entry.get("sql").path() + ", " + refusal.getMessage());
@@ -231,27 +252,36 @@ public final class ManifestCompiler {
     }
 
     static PlannedQuery plan(String sql, Manifest current) {
-        return new ManifestCompiler(current, Entry.parse("{}")).plan(sql, "");
+        return new ManifestCompiler(current, Entry.parse("{}")).plan(sql, null, "");
     }
 
-    private PlannedQuery planWithHistory(String sql, String ownSuffix, boolean revises) {
-        PlannedQuery sharing = plan(sql, "");
+    private @Nullable QueryPlan alertPlanOf(String name) {
+        return current.tasks().stream()
+                .filter(running -> running.name().equals(name) && running.alert() != null)
+                .map(TaskDefinition::plan)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private PlannedQuery planWithHistory(String sql, @Nullable AlertBinder alert, String ownSuffix, boolean revises) {
+        PlannedQuery sharing = plan(sql, alert, "");
         SharedHistory history = new SharedHistory(current, sharing, this::stream);
         if (!history.exists()) {
             return sharing;
         }
-        PlannedQuery apart = plan(sql, ownSuffix);
+        PlannedQuery apart = plan(sql, alert, ownSuffix);
         return history.isLostUnless(apart, revises) ? apart : sharing;
     }
 
     /** @param suffix goes in the names of its steps. Tasks share the steps that have one name. */
-    private PlannedQuery plan(String sql, String suffix) {
+    private PlannedQuery plan(String sql, @Nullable AlertBinder alert, String suffix) {
         Names names = new Names(suffix);
         PlannedQuery query;
         do {
             plannedBytes -= names.innerBytes;
             names.innerBytes = 0;
-            query = PlannedQuery.of(BoundQuery.of(sql, names), suffix);
+            BoundQuery bound = BoundQuery.of(sql, names);
+            query = PlannedQuery.of(alert == null ? bound : alert.bind(bound, names), suffix);
         } while (names.unread.findMoreIn(query));
         return query;
     }

@@ -29,7 +29,7 @@ public final class QueryModel {
     private final LongFunction<Stream<Map<String, Object>>> compute;
     private final Map<Long, List<Map<String, Object>>> known = new HashMap<>();
 
-    private QueryModel(long slideSeconds, LongFunction<Stream<Map<String, Object>>> compute) {
+    QueryModel(long slideSeconds, LongFunction<Stream<Map<String, Object>>> compute) {
         this.slideSeconds = slideSeconds;
         this.compute = compute;
     }

@@ -43,6 +43,7 @@ final class EdgeNeeds {
                         .inputs()
                         .forEach(edge ->
                                 note(map.feedOf(edge.from()), edge.history().readsAfter(safe)));
+                vertex.stateNeededAt(safe).ifPresent(state -> note(state.feed(), state.windowEnd() - 1));
             }
             StreamDefinition.Derivation derivation = stream.definition().derivation();
             if (derivation != null) {

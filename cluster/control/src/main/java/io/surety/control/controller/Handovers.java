@@ -2,6 +2,7 @@ package io.surety.control.controller;
 
 import io.surety.control.ControlMachine;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
@@ -92,9 +93,16 @@ final class Handovers {
         // Decisions run on to just before the next result, so the notice counts from the last one.
         long near = Math.max(present.resultThrough(decided), due) + (live ? NOTICE_SLIDES : 0);
         long slide = RevisionEdits.lastBefore(present, next, Math.max(decided, near));
-        return !live || keepsUp(present, next)
+        return !live || keepsUp(present, witnessOf(next))
                 ? Optional.of(new Switch(present.id(), next.id(), slide))
                 : Optional.empty();
+    }
+
+    /** An alert makes nothing until it knows which keys to take over, so its query must speak for it. */
+    private TaskEntry witnessOf(TaskEntry next) {
+        return next.definition().alert() == null
+                ? next
+                : new Graph(replica.state().map()).tasksRead(next).getFirst();
     }
 
     /** Whether it has shown that it answers as soon as it can, or at least as soon as the present revision. */

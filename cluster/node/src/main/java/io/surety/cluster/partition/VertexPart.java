@@ -17,6 +17,7 @@ import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
 import io.surety.query.graph.Edge;
 import io.surety.query.graph.History;
+import io.surety.query.graph.OperatorSpec;
 import io.surety.query.graph.Source;
 import io.surety.query.graph.Vertex;
 import io.surety.storage.SlideLog;
@@ -59,8 +60,10 @@ final class VertexPart {
         Wiring wiring = new Wiring(
                 start -> OperatorTypes.start(vertex.spec(), start),
                 ofBlocks,
-                (edge, start, onInput) ->
-                        inlets.open(vertex.spec(), vertex.inputs().get(edge), start, onInput));
+                vertex.spec() instanceof OperatorSpec.Alert
+                        ? new AlertInlets(inlets, placed)::open
+                        : (edge, start, onInput) ->
+                                inlets.open(vertex.spec(), vertex.inputs().get(edge), start, onInput));
         Job job = new Job(placed.id(), "the rows of " + vertex.name(), entry.keys(), placed.startAt(entry));
         this.part = new FeedPart(
                 services.hosting(),

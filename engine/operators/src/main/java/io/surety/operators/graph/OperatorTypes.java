@@ -11,7 +11,8 @@ public final class OperatorTypes {
             register(OperatorSpec.Combine.class, Combine::new),
             register(OperatorSpec.TaskRows.class, TaskRows::new),
             register(OperatorSpec.TableJoin.class, TableJoin::new),
-            register(OperatorSpec.KeyJoin.class, KeyJoin::new));
+            register(OperatorSpec.KeyJoin.class, KeyJoin::new),
+            register(OperatorSpec.Alert.class, Alerts::new));
 
     private OperatorTypes() {}
 

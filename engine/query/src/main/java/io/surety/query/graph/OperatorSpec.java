@@ -13,7 +13,8 @@ import java.util.List;
     @JsonSubTypes.Type(value = OperatorSpec.Combine.class, name = "combine"),
     @JsonSubTypes.Type(value = OperatorSpec.TaskRows.class, name = "task_rows"),
     @JsonSubTypes.Type(value = OperatorSpec.TableJoin.class, name = "table_join"),
-    @JsonSubTypes.Type(value = OperatorSpec.KeyJoin.class, name = "key_join")
+    @JsonSubTypes.Type(value = OperatorSpec.KeyJoin.class, name = "key_join"),
+    @JsonSubTypes.Type(value = OperatorSpec.Alert.class, name = "alert")
 })
 public interface OperatorSpec {
     /** Copies a stream's readings, with the columns of the same names in another schema. */
@@ -55,4 +56,10 @@ public interface OperatorSpec {
 
     /** Joins the readings that its two edges have in each slide. */
     record KeyJoin(Join join) implements OperatorSpec {}
+
+    /** Makes an alert's whole state at each result, from its query's rows on its first edge. */
+    record Alert(AlertRule rule, StreamSchema input, StreamSchema output) implements OperatorSpec {
+        /** Its state at an earlier result. That is its own output, so its vertex does not list this edge. */
+        public static final int STATE_EDGE = 1;
+    }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stream the one that the plan reads, which may be derived
  * @param from the first window_end that a manifest asks for, if any. It counts only as the task is made, so none is stored.
- * @param revision from 1. Changed SQL needs a higher one.
+ * @param revision from 1. Changed SQL, or a changed alert, needs a higher one.
  */
 public record TaskDefinition(
         String name,
@@ -28,7 +28,8 @@ public record TaskDefinition(
         QueryPlan plan,
         Upstream upstream,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long from,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) int revision) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int revision,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AlertDefinition alert) {
     public TaskDefinition {
         // Absent from definitions that were stored without it.
         upstream = Objects.requireNonNullElse(upstream, Upstream.NONE);
@@ -43,7 +44,7 @@ public record TaskDefinition(
             String stream,
             QueryPlan plan,
             Upstream upstream) {
-        this(name, sql, contract, retainMs, stream, plan, upstream, null, 1);
+        this(name, sql, contract, retainMs, stream, plan, upstream, null, 1, null);
     }
 
     public TaskDefinition(String name, String sql, Contract contract, long retainMs, String stream, QueryPlan plan) {
@@ -71,23 +72,23 @@ public record TaskDefinition(
     }
 
     public TaskDefinition withTerms(Contract newContract, long newRetainMs) {
-        return new TaskDefinition(name, sql, newContract, newRetainMs, stream, plan, upstream, null, revision);
+        return new TaskDefinition(name, sql, newContract, newRetainMs, stream, plan, upstream, null, revision, alert);
     }
 
     public TaskDefinition withFrom(@Nullable Long windowEnd) {
-        return new TaskDefinition(name, sql, contract, retainMs, stream, plan, upstream, windowEnd, revision);
+        return new TaskDefinition(name, sql, contract, retainMs, stream, plan, upstream, windowEnd, revision, alert);
     }
 
     public TaskDefinition withRevision(int number) {
-        return new TaskDefinition(name, sql, contract, retainMs, stream, plan, upstream, from, number);
+        return new TaskDefinition(name, sql, contract, retainMs, stream, plan, upstream, from, number, alert);
     }
 
     public TaskDefinition named(String other) {
-        return new TaskDefinition(other, sql, contract, retainMs, stream, plan, upstream, from, revision);
+        return new TaskDefinition(other, sql, contract, retainMs, stream, plan, upstream, from, revision, alert);
     }
 
     public TaskDefinition withPlan(QueryPlan other) {
-        return new TaskDefinition(name, sql, contract, retainMs, stream, other, upstream, null, revision);
+        return new TaskDefinition(name, sql, contract, retainMs, stream, other, upstream, null, revision, alert);
     }
 
     /** Whether its fallback saves CPU under overload, by letting its rows be judged against an earlier quantile. */

@@ -2,6 +2,7 @@ package io.surety.sql.bind;
 
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
+import io.surety.query.graph.AlertRule;
 import io.surety.query.graph.FlatRows;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
@@ -88,6 +89,28 @@ public sealed interface Origin {
         @Override
         public List<Cell> cells() {
             return TaskCells.of(task.plan());
+        }
+
+        @Override
+        public int timeColumn() {
+            return FlatRows.TIME;
+        }
+    }
+
+    /** The state of an alert on an inner task. Its cells are the keys and columns of the alert's query. */
+    record Alerted(TaskDefinition query, AlertRule rule) implements Origin {
+        @Override
+        public List<Column> columns() {
+            return rule.stateOver(FlatRows.columnsOf(query.plan()));
+        }
+
+        @Override
+        public List<Cell> cells() {
+            List<Column> columns = columns();
+            return IntStream.range(0, rule.width())
+                    .mapToObj(column -> Cell.flat(
+                            column, columns.get(FlatRows.valueOf(column)).type(), true))
+                    .toList();
         }
 
         @Override

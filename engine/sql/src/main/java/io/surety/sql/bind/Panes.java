@@ -57,6 +57,7 @@ final class Panes {
         return switch (origin) {
             case Origin.Joined joined -> scheduleOf(joined.left());
             case Origin.Task(TaskDefinition task) -> task.plan().schedule();
+            case Origin.Alerted alerted -> alerted.rule().schedule();
             case Origin.Ingested _, Origin.Table _ -> Schedule.every(1, 0);
         };
     }

@@ -25,6 +25,11 @@ public final class Refusal extends RuntimeException {
         this.column = column;
     }
 
+    /** Without its place. */
+    String reason() {
+        return reason;
+    }
+
     /** Calcite tells that from its other refusals only by its words. */
     public boolean isOfUnknownColumn() {
         return reason.matches("Column '.*' not found in .*");

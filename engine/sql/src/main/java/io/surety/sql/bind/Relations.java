@@ -90,14 +90,18 @@ final class Relations {
             makeRoomFor(added, fields, plan);
             fields.add(added);
         }
-        Source rows = new Source.Rows(
-                Frame.of(origin, plan.schedule()),
+        Source rows = rowsOf(Frame.of(origin, plan.schedule()), keys);
+        return new Relation(rows, null, null, fieldsOf(plan.gather().keys(), keys), fields);
+    }
+
+    static Source rowsOf(Frame frame, List<Cell> keys) {
+        return new Source.Rows(
+                frame,
                 keys.isEmpty()
                         ? List.of(new Input(FlatRows.PRESENT, ColumnType.BOOLEAN))
                         : keys.stream()
                                 .<Expression>flatMap(key -> key.inputs().stream())
                                 .toList());
-        return new Relation(rows, null, null, fieldsOf(plan.gather().keys(), keys), fields);
     }
 
     /** A task's own column of that name goes if it is the same time, and otherwise gets an underscore. */
@@ -117,7 +121,7 @@ final class Relations {
         }
     }
 
-    private static List<Field> fieldsOf(List<Column> columns, List<Cell> cells) {
+    static List<Field> fieldsOf(List<Column> columns, List<Cell> cells) {
         List<Field> fields = new ArrayList<>();
         columns.forEach(column ->
                 fields.add(new Field(column.name(), cells.get(fields.size()).expression())));
@@ -182,6 +186,7 @@ final class Relations {
             when Upstream.isInner(task.name())
                     && frame.equals(Frame.of(frame.origin(), task.plan().schedule())) ->
                 task.plan().gather().shown().stream();
+            case Origin.Alerted alerted -> innerGlobals(new Origin.Task(alerted.query()), frame);
             default -> Stream.empty();
         };
     }

@@ -72,7 +72,7 @@ record SeriesBinder(Source source, List<Expression> keys, ExpressionBinder binde
                 stream.schema().keyColumns().stream().map(origin.cells()::get).toList();
             case Origin.Task(TaskDefinition task) ->
                 origin.cells().subList(0, task.plan().gather().keys().size());
-            case Origin.Table _, Origin.Joined _ ->
+            case Origin.Table _, Origin.Joined _, Origin.Alerted _ ->
                 throw new IllegalArgumentException(origin + " has no readings of its own");
         };
         if (!Set.<Expression>copyOf(keys)

@@ -1,5 +1,6 @@
 package io.surety.sql.lower;
 
+import io.surety.protocol.Column;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.graph.Edge;
 import io.surety.query.graph.FlatRows;
@@ -49,6 +50,7 @@ final class Vertices {
             case Origin.Task(TaskDefinition task)
             when !task.plan().gather().keys().isEmpty() -> FlatRows.valueOf(0);
             case Origin.Joined joined -> spreadColumnOf(joined.left());
+            case Origin.Alerted alerted -> spreadColumnOf(new Origin.Task(alerted.query()));
             case Origin.Task _, Origin.Table _ -> FlatRows.PRESENT;
         };
     }
@@ -85,6 +87,7 @@ final class Vertices {
         return switch (origin) {
             case Origin.Task(TaskDefinition task) -> rowsOf(task, columns, output, keptKey);
             case Origin.Joined joined -> join(joined, columns, output, keptKey);
+            case Origin.Alerted alerted -> stateOf(alerted, columns, output);
             // Shared with a shorter window, it would lack history that the stream itself may have.
             case Origin.Ingested(StreamDefinition stream) ->
                 add(
@@ -125,6 +128,30 @@ final class Vertices {
                 task.stream(),
                 output,
                 new Edge(Source.task(task.name()), Routing.BY_KEY, History.NONE));
+    }
+
+    /** The query's rows and the state are both routed by the first key, so they meet at one part, whatever the revision. */
+    private Vertex stateOf(Origin.Alerted alerted, List<Integer> columns, StreamSchema output) {
+        List<Integer> route = List.of(spreadColumnOf(alerted));
+        List<Column> all = FlatRows.columnsOf(alerted.query().plan());
+        Vertex rows = rowsOf(
+                alerted.query(),
+                IntStream.range(0, all.size()).boxed().toList(),
+                FlatRows.schemaOf(all, route),
+                NO_COLUMN);
+        StreamSchema whole = FlatRows.schemaOf(alerted.columns(), route);
+        Vertex state = add(
+                "alert",
+                new OperatorSpec.Alert(alerted.rule(), rows.output(), whole),
+                rows.beside(),
+                whole,
+                new Edge(rows.asSource(), Routing.BY_KEY, History.NONE));
+        return add(
+                "rows",
+                new OperatorSpec.TaskRows(whole, columns, output, false),
+                state.beside(),
+                output,
+                new Edge(state.asSource(), Routing.LOCAL, History.NONE));
     }
 
     private Vertex join(Origin.Joined joined, List<Integer> columns, StreamSchema output, int keptKey) {

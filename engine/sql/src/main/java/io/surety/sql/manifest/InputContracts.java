@@ -35,15 +35,21 @@ public final class InputContracts {
         }
         all.tasks().stream()
                 .filter(input -> sources.contains(Source.task(input.name())))
-                .forEach(input -> check(task.contract(), input, contract));
+                .forEach(input -> check(task, input, contract));
     }
 
-    private static void check(Contract own, TaskDefinition input, Entry contract) {
+    private static void check(TaskDefinition task, TaskDefinition input, Entry contract) {
+        Contract own = task.contract();
         if (own.ceilingMs() < input.contract().ceilingMs()) {
             throw contract.get("ceiling")
                     .error("cannot be kept: " + Durations.format(own.ceilingMs())
                             + " is shorter than the ceiling of task " + input.name() + " ("
                             + Durations.format(input.contract().ceilingMs()) + "), whose results it reads");
+        }
+        if (input.contract().allowsApproximation() && task.alert() != null) {
+            throw contract.get("quality")
+                    .error("must be exact for an alert, but it reads the results of " + input.name()
+                            + ", which may be approximate; read a task with no rank_error or fallback, or its stream");
         }
         if (input.contract().allowsApproximation() && !own.inherits()) {
             throw contract.get("fallback")

@@ -81,6 +81,7 @@ final class GraphLines {
                 + switch (vertex.spec()) {
                     case OperatorSpec.TaskRows _ -> "row at each result, changed or not";
                     case OperatorSpec.Combine _ -> "group in each batch of readings";
+                    case OperatorSpec.Alert _ -> "key that fires or has begun to count, at each result";
                     default -> "row";
                 });
         if (vertex.spec() instanceof OperatorSpec.TableJoin table) {

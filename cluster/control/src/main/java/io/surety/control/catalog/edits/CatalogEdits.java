@@ -301,7 +301,9 @@ public final class CatalogEdits {
     /** The plan that a manifest was compiled with may have been upgraded since. */
     private static TaskDefinition withRunningPlan(TaskDefinition wanted, TaskEntry task) {
         TaskDefinition running = task.definition();
-        return running.sql().equals(wanted.sql()) && running.revision() == wanted.revision()
+        return running.sql().equals(wanted.sql())
+                        && Objects.equals(running.alert(), wanted.alert())
+                        && running.revision() == wanted.revision()
                 ? running.withTerms(wanted.contract(), wanted.retainMs())
                 : wanted.withFrom(null);
     }
@@ -337,7 +339,8 @@ public final class CatalogEdits {
                     + "; to go back to its SQL, apply that with `revision: " + (task.revision() + 1L) + "`");
         }
         if (!wanted.stream().equals(stream.name()) || !task.plan().equals(wanted.plan())) {
-            throw conflict("the query of task " + wanted.name() + " cannot change within revision " + task.revision()
+            throw conflict((Objects.equals(task.definition().alert(), wanted.alert()) ? "the query" : "the alert")
+                    + " of task " + wanted.name() + " cannot change within revision " + task.revision()
                     + "; apply it with `revision: " + (task.revision() + 1L) + "`");
         }
         List<TaskEntry.EarlierContract> earlier = task.earlierContracts();

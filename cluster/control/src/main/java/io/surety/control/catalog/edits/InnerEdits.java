@@ -40,7 +40,7 @@ public final class InnerEdits {
         for (Vertex vertex : wanted) {
             if (draft.map().vertex(vertex.name()).isEmpty()) {
                 long beside = CatalogEdits.streamNamed(draft, vertex.beside()).id();
-                draft.put(new VertexEntry(draft.newId(), vertex, beside, null, 0));
+                draft.put(new VertexEntry(draft.newId(), vertex, beside, null, 0, null));
             }
         }
         Graph graph = new Graph(draft.map());
@@ -89,13 +89,14 @@ public final class InnerEdits {
             if (priority == null) {
                 draft.removeVertex(entry.id());
             } else {
-                draft.put(new VertexEntry(entry.id(), entry.vertex(), entry.streamId(), entry.start(), priority));
+                draft.put(entry.withPriority(priority));
             }
         }
         graph.map().streams().stream()
                 .filter(stream -> stream.derived() && !priorities.containsKey(Source.stream(stream.name())))
                 .forEach(stream -> draft.removeStream(stream.id()));
         Standings.passToCounts(draft);
+        AlertStarts.settle(draft);
     }
 
     private static void requirePresent(ClusterMap map, Source node) {

@@ -93,6 +93,7 @@ public final class RevisionEdits {
         Standing standing = Collections.max(List.of(present.standing(), next.standing()));
         draft.put(next.withTenure(next.place().following(slide)).withStanding(standing));
         Standings.passToCounts(draft);
+        AlertStarts.settle(draft);
         draft.record(
                 "gave task " + next.name() + " to revision " + next.revision() + " from window_end " + (slide + 1),
                 "it can answer in full");
@@ -106,7 +107,10 @@ public final class RevisionEdits {
             if (shown.size() > 1) {
                 long decided = task.through(feed -> draft.markOf(feed).safe());
                 for (TaskEntry revision : shown) {
-                    if (!revision.retired() && decided > revision.bounds().end() && isDone(draft, revision)) {
+                    if (!revision.retired()
+                            && decided > revision.bounds().end()
+                            && isDone(draft, revision)
+                            && !AlertStarts.isAwaited(draft, revision)) {
                         retire(draft, revision);
                         changed = true;
                     }

@@ -31,6 +31,7 @@ public final class VertexStarts {
                 started |= stream.derived() && stream.start() == null && start(draft, stream);
             }
         }
+        AlertStarts.settle(draft);
     }
 
     /** It has its vertex's origin, so that a window is whole only if the vertex began there, or a window's length ago. */
@@ -67,7 +68,7 @@ public final class VertexStarts {
         for (Edge edge : vertex.inputs()) {
             start = Math.max(start, earliestOver(draft, edge));
         }
-        draft.put(new VertexEntry(entry.id(), vertex, entry.streamId(), start, entry.priority()));
+        draft.put(entry.startingAfter(start));
         draft.advanceMark(FeedId.vertex(entry.id(), 0), start, start);
         return true;
     }

@@ -233,9 +233,15 @@ public final class Mending {
 
     /** Whether a vertex's output past a slide can still be made. */
     static boolean hasInputs(ControlState state, VertexEntry vertex, long after) {
-        return vertex.vertex().inputs().stream()
-                .allMatch(edge -> keeps(
-                        state, state.map().feedOf(edge.from()), edge.history().readsAfter(after)));
+        boolean keepsState = vertex.stateNeededAt(after).stream()
+                .allMatch(needed -> state.map().vertex(needed.vertexId()).isPresent()
+                        && keeps(state, needed.feed(), needed.windowEnd() - 1));
+        return keepsState
+                && vertex.vertex().inputs().stream()
+                        .allMatch(edge -> keeps(
+                                state,
+                                state.map().feedOf(edge.from()),
+                                edge.history().readsAfter(after)));
     }
 
     private static boolean keeps(ControlState state, FeedId input, long after) {
