@@ -1,4 +1,12 @@
-# Monthly bills over the stream of voltline.yaml, whose loads are in watts. Apply that manifest first.
+# Monthly bills over the stream of voltline.yaml, whose loads are in watts, and an alert. Apply that manifest first.
+streams:
+  meters:  # As in grid.yaml.
+    columns: {ts: TIMESTAMP, feeder: VARCHAR, load: "DECIMAL(12,3)"}
+    time: ts
+    key: [feeder]
+    lateness: 5s
+    outage: {below: 0.95, lateness: 15m}
+
 tasks:
   # A kWh costs 20 cents from 22:00 to 06:00 in Berlin, and 32 otherwise. To change a price, raise `revision`.
   monthly_bills:
@@ -19,3 +27,12 @@ tasks:
       ceiling: 1m
     retain: 366d
     revision: 1
+
+  # Over 250 kW for five minutes, until it is under 230 for one. A meter that dies keeps its alert.
+  overloaded_feeders:
+    sql: |
+      SELECT feeder, AVG(load) AS watts
+      FROM TUMBLE(TABLE meters, DESCRIPTOR(ts), INTERVAL '10' SECOND)
+      GROUP BY window_end, feeder
+    alert: {when: watts > 250000, for: 5m, clear: watts < 230000, clear_for: 1m}
+    contract: {quality: exact, ceiling: 7s}
