@@ -1,5 +1,6 @@
 package io.surety.simulation;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ResultQuery;
@@ -148,18 +149,34 @@ class RandomGraphsTest {
         check(nowMs / 1000 + 30);
     }
 
+    /** Few tasks, so that it is quick, and one alert is often revised again before its last revision has a result. */
     @ParameterizedTest
     @MethodSource("seedsOfRevisions")
-    void alertsRevisedThroughFaultsAndSplits(long seed) {
+    void alertsThroughRevisionsFaultsAndSplits(long seed) {
         withAlerts = true;
-        revisedThroughFaultsAndSplits(seed);
-    }
+        start(seed, "clock: wall, partitions: 2", 1 + Math.floorMod(seed + 1, 2));
+        grid.goLive();
+        Random random = new Random(new SplittableRandom(seed).nextLong());
+        int splitAt = random.nextInt(4);
+        for (int round = 0; round < 4; round++) {
+            grid.run(random.nextInt(8));
+            if (round == splitAt) {
+                grid.declare("clock: wall, partitions: 3");
+            }
+            if (round < 3) {
+                revise();
+            }
+            grid.simulation.runFor(random.nextInt(4_000));
+            switch (random.nextInt(4)) {
+                case 0 -> grid.stopAll(random.nextInt(4), Grid.Return.SAME_DISKS);
+                case 1 -> grid.run(1);
+                default -> grid.upset(random.nextInt(grid.cluster.size()), random.nextInt(4), random.nextInt(5));
+            }
+        }
+        grid.run(30);
 
-    @ParameterizedTest
-    @MethodSource("seedsOfRevisions")
-    void alertsRevisedUnderManualClocksAndThroughARestore(long seed) {
-        withAlerts = true;
-        revisedUnderManualClocksAndThroughARestore(seed);
+        check(grid.simulation.nowMs() / 1000 - 8);
+        checkThatTheNewestServe();
     }
 
     private void sendFor(int seconds) {
