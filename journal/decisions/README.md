@@ -84,6 +84,7 @@ An entry that a later one overturned says so here, and links to it at its head.
 - [A late reader waited 1.3 s for a replica that was further behind](late-readers.md)
 - [Revisions are successive tasks under one name](revisions.md)
 - [Local days and months are built from parts](local-days-and-months.md)
+- [An alert reads its own last output](alerts.md)
 - [What 200 new tasks cost the running ones](many-tasks-at-once.md)
 
 ## Replication and faults

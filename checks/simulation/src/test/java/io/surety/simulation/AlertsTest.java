@@ -20,8 +20,8 @@ import tools.jackson.databind.JsonNode;
 class AlertsTest {
     private static final long T = 1_700_000_000;
     private static final String SECONDS = "TUMBLE(TABLE meters, DESCRIPTOR(ts), INTERVAL '1' SECOND)";
-    private static final String WATTS = "SELECT feeder, MAX(CASE WHEN a <> 7 THEN a END) AS watts FROM " + SECONDS
-            + " GROUP BY window_end, feeder";
+    private static final String WATTS =
+            "SELECT feeder, MAX(CASE WHEN a <> 7 THEN a END) AS watts FROM " + SECONDS + " GROUP BY window_end, feeder";
     private static final String OVERLOAD = "when: watts > 250, for: 2s, clear: watts < 230, clear_for: 1s";
 
     private final Grid grid = new Grid(1, 3);
@@ -39,7 +39,8 @@ class AlertsTest {
     void aKeyIsForgottenWithItsCount() {
         start(WATTS, OVERLOAD + ", forget: 2s");
 
-        assertThat(after("260 260 - - 260 - 260 290 - 7 - - 260")).isEqualTo("- - - - - - - 290@8 290@8 290@8 290@8 - -");
+        assertThat(after("260 260 - - 260 - 260 290 - 7 - - 260"))
+                .isEqualTo("- - - - - - - 290@8 290@8 290@8 290@8 - -");
     }
 
     @Test
@@ -62,9 +63,13 @@ class AlertsTest {
 
     @Test
     void aGlobalQueryHasOneKey() {
-        start("SELECT 'all' AS feeder, MEDIAN(a) AS watts FROM " + SECONDS + " GROUP BY window_end", "when: watts > 250");
+        start(
+                "SELECT 'all' AS feeder, MEDIAN(a) AS watts FROM " + SECONDS + " GROUP BY window_end",
+                "when: watts > 250");
 
         assertThat(after("100 260 - 270 100")).isEqualTo("- 260@2 260@2 260@2 -");
+        assertThat(grid.results("t", T + 1, T + 5))
+                .allMatch(result -> result.get("globals").isEmpty());
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.surety.simulation;
 
-import java.util.function.Function;
-import java.util.Optional;
 import io.surety.reference.AlertModel;
 import io.surety.reference.QueryModel;
 import io.surety.reference.TableModel;
@@ -17,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -103,8 +103,8 @@ final class RandomGraph {
         long forSeconds = slide * random.nextInt(4);
         long clearForSeconds = slide * random.nextInt(4);
         long forgetSeconds = random.nextBoolean() ? 1 + random.nextInt(8) : 86_400;
-        Function<Map<String, Object>, Optional<Long>> told = row ->
-                Optional.ofNullable((Long) row.get("a")).map(Math::abs).filter(a -> a % 7 != 6);
+        Function<Map<String, Object>, Optional<Long>> told =
+                row -> Optional.ofNullable((Long) row.get("a")).map(Math::abs).filter(a -> a % 7 != 6);
         String value = "CASE WHEN MOD(ABS(a), 7) <> 6 THEN ABS(a) END";
         return new Alert(
                 ", alert: {when: 'MOD(%s, 5) < %d', for: %ds, %sclear_for: %ds, forget: %ds}"
@@ -178,7 +178,12 @@ final class RandomGraph {
     }
 
     private String manifestOf(String name, Query query, int revision) {
-        return "tasks: {%s: {sql: \"%s\", contract: {ceiling: 6s}, revision: %d%s}}".formatted(name, query.sql, revision, alerts.containsKey(name) ? alerts.get(name).getLast().field : "");
+        return "tasks: {%s: {sql: \"%s\", contract: {ceiling: 6s}, revision: %d%s}}"
+                .formatted(
+                        name,
+                        query.sql,
+                        revision,
+                        alerts.containsKey(name) ? alerts.get(name).getLast().field : "");
     }
 
     private Query query(int depth) {

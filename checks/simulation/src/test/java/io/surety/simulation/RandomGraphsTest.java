@@ -1,6 +1,5 @@
 package io.surety.simulation;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ResultQuery;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -22,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 class RandomGraphsTest {
     private Grid grid;
     private RandomGraph graph;
-    
+
     /** Set surety.alerts to give every test's graph alerts. */
     private boolean withAlerts = Boolean.getBoolean("surety.alerts");
 

@@ -50,8 +50,8 @@ public final class AlertModel {
                         .put(end, row);
             }
         }
-        return lives.values().stream().flatMap(life -> firedAt(life, windowEnd).stream()
-                .map(since -> {
+        return lives.values().stream()
+                .flatMap(life -> firedAt(life, windowEnd).stream().map(since -> {
                     Map<String, Object> row = new HashMap<>(life.getOrDefault(since, Map.of()));
                     row.putAll(Map.of("since", since, QueryModel.TIME, windowEnd * 1000 - 1));
                     return row;

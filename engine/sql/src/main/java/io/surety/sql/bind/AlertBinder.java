@@ -62,11 +62,10 @@ public record AlertBinder(
         List<Field> judged = Stream.concat(
                         rows.fields().stream(), Stream.of(new Field("when", when), new Field("clear", clear)))
                 .toList();
-        TaskDefinition inner =
-                catalog.innerTask(new BoundQuery(rows.withFields(judged), query.globals(), query.shown()));
+        TaskDefinition inner = catalog.innerTask(new BoundQuery(rows.withFields(judged), query.globals(), List.of()));
         Frame state = frame.over(new Origin.Alerted(inner, rule));
-        return new BoundQuery(
-                firing(state, inner.plan(), rule), List.of(), Relations.withInnerGlobals(List.of(), state));
+        // It shows no globals, since a webhook would be called whenever one changed.
+        return new BoundQuery(firing(state, inner.plan(), rule), List.of(), List.of());
     }
 
     /** It relies only on what every revision has in common, since a row may have come from an earlier one. */

@@ -186,7 +186,6 @@ final class Relations {
             when Upstream.isInner(task.name())
                     && frame.equals(Frame.of(frame.origin(), task.plan().schedule())) ->
                 task.plan().gather().shown().stream();
-            case Origin.Alerted alerted -> innerGlobals(new Origin.Task(alerted.query()), frame);
             default -> Stream.empty();
         };
     }

@@ -15,6 +15,9 @@ final class Fallbacks {
     private Fallbacks() {}
 
     static List<String> of(TaskDefinition task, StreamDefinition stream) {
+        if (task.alert() != null) {
+            return List.of("none, since an alert is always exact");
+        }
         Contract contract = task.contract();
         Contract.Fallback fallback = contract.fallback();
         double rankError = fallback == null ? contract.rankError() : fallback.rankError();
