@@ -84,6 +84,7 @@
 - [The rows of an unread INTEGRAL](rows-of-an-unread-integral.md)
 - [The type of a joined key](the-type-of-a-joined-key.md)
 - [A join to an unstarted table kept all history](unstarted-table-keeps-history.md)
+- [The crashes and stops that 0.4.0 keeps](stops-that-stay.md)
 - [`globals` was empty after a further join](globals-after-a-join.md)
 - [A new join skipped a window despite `retain`](new-join-skipped-a-window.md)
 - [A mapping's `set` saved `1.10` as `1.1`](constants-as-written.md)
