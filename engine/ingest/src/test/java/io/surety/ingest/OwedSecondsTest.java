@@ -11,6 +11,7 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -18,9 +19,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -70,6 +73,35 @@ class OwedSecondsTest {
         runBesideABusyHome(20, keepsRhythm);
 
         assertALenderSavesItsBacklog(keepsRhythm);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Outage.Keys.class)
+    void evenIfNoKeyOwesAndItHasHadAsFewBefore(Outage.Keys keys) {
+        startBesideABusyHome(keys);
+        homes = 8_000;
+        List<Iterator<Integer>> unseen = IntStream.range(0, 4)
+                .filter(lender -> lender != partitionOf(BUSY_HOME))
+                .mapToObj(lender -> IntStream.range(12, homes)
+                        .filter(home -> partitionOf(home) == lender)
+                        .boxed()
+                        .iterator())
+                .toList();
+        long thin = slide() + 20;
+        while (slide() < thin + 15) {
+            assertSaves(slide(), nextOfEach(unseen, slide() == thin ? 10 : 40));
+            assertThat(sendOfBusyHome(slide(), slide() == thin ? 4_115 : 4_000).runs())
+                    .isEmpty();
+            run(1, _ -> false);
+        }
+
+        assertSaves(thin, nextOfEach(unseen.subList(0, 1), 30));
+    }
+
+    private static IntPredicate nextOfEach(List<Iterator<Integer>> homes, int count) {
+        return homes.stream()
+                .flatMap(each -> Stream.generate(each::next).limit(count))
+                .collect(Collectors.toSet())::contains;
     }
 
     @Test

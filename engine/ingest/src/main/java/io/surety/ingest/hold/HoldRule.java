@@ -71,8 +71,9 @@ public final class HoldRule {
 
     /** Whether a partition shows any sign of lacking readings. If not, it has nothing to wait for. */
     public static boolean mayLack(Roll own, Debts.Second second, double below) {
+        // Whether there is room in max_rate is for the others to say, since it can borrow theirs.
         return own.keys().owing() + own.keys().loss().keys() > 0
-                || hasFallen(own, below)
+                || hasFallen(own.withRoom(), below)
                 || own.before().isUnderMeasure(own.readings())
                 || isSilent(own, second, below);
     }
