@@ -104,9 +104,10 @@ public record Setup(
                     contract(dice, Shape.OUTLIERS, stream),
                     DAY_SECONDS));
         }
-        int crowd = meters == 0 && historySeconds == 0 && dice.chance(0.2) ? CROWD : 0;
+        int crowd = historySeconds == 0 && dice.chance(meters > 0 ? 0.35 : 0.14) ? CROWD : 0;
         if (crowd > 0 && stream.maxRate() > 0) {
-            stream = new StreamDefinition(stream.name(), stream.schema(), stream.wallClock(), stream.maxRate() + crowd);
+            stream = new StreamDefinition(stream.name(), stream.schema(), stream.wallClock(), stream.maxRate() + crowd)
+                    .withOutage(stream.outage());
         }
         return new Setup(
                 nodes,
