@@ -42,7 +42,8 @@ final class Dispatcher {
 
     private Map<Integer, HashRange> routed = Map.of();
     private long refreshedNs;
-    private long noticedNs;
+    /** In real time, as notices lapse in it. */
+    private long noticedNs = System.nanoTime();
     /** The node that was last asked for the route, until it has given one. */
     private @Nullable NodeLink asked;
 
@@ -57,7 +58,6 @@ final class Dispatcher {
         this.nodes = nodes;
         this.notices = new Notices(streamId, outbox, horizon, nodes);
         this.options = options;
-        this.noticedNs = nodes.nowNs();
         follow(route);
     }
 
@@ -84,8 +84,8 @@ final class Dispatcher {
 
     /** One slow partition can fill the room. The program's readings then wait for all, while the other lanes look idle. */
     private void sayIfSenderLags() {
-        if (nodes.nowNs() - noticedNs >= Notices.INTERVAL_NS && outbox.senderLagNs() >= Notices.HELD_UP_NS) {
-            noticedNs = nodes.nowNs();
+        if (System.nanoTime() - noticedNs >= Notices.INTERVAL_NS && outbox.senderLagNs() >= Notices.HELD_UP_NS) {
+            noticedNs = System.nanoTime();
             notices.heldUp(nodes.best(List.of()), Message.Waiting.EVERY_PARTITION, outbox.unansweredSlides());
         }
     }

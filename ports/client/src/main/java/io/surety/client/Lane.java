@@ -121,7 +121,13 @@ final class Lane {
     private long caughtUpNs;
     private long landedNs;
     private boolean stalled;
-    private long nextNoticeNs;
+
+    /** Whether it has yet to get an answer in good time. */
+    private boolean cold = true;
+
+    /** In real time, as notices lapse in it. */
+    private long nextNoticeNs = System.nanoTime();
+
     private long nextBatchNs;
     private int ticksABatch = 1;
     private boolean foundNothing;
@@ -168,10 +174,8 @@ final class Lane {
                     + options.giveUpAfter().toSeconds() + " s, so its readings may or may not be saved: "
                     + lastFailure));
         }
-        if (!flights.isEmpty()
-                && Math.max(waitedNs(), nowNs - caughtUpNs) >= Notices.HELD_UP_NS
-                && nowNs >= nextNoticeNs) {
-            nextNoticeNs = nowNs + Notices.INTERVAL_NS;
+        if (isHeldUp() && System.nanoTime() - nextNoticeNs >= 0) {
+            nextNoticeNs = System.nanoTime() + Notices.INTERVAL_NS;
             sayWhatWaits();
             if (Math.min(waitedNs(), nowNs - landedNs) >= Notices.HELD_UP_NS) {
                 stalled = true;
@@ -216,6 +220,21 @@ final class Lane {
         foundNothing = false;
     }
 
+    /**
+     * The loop's clock leaves out pauses, and so nearly stands still in a process that is short of CPU. A partition cannot
+     * miss a sender that it has not heard from, so a cold lane goes by real time too.
+     */
+    private boolean isHeldUp() {
+        if (!flights.isEmpty() && Math.max(waitedNs(), nodes.nowNs() - caughtUpNs) >= Notices.HELD_UP_NS) {
+            return true;
+        }
+        return cold && isOverdue(flights.isEmpty() ? outbox.nextUnsent(partition) : flights.getFirst().batch);
+    }
+
+    private boolean isOverdue(@Nullable Outgoing batch) {
+        return batch != null && System.nanoTime() - batch.openedNs - intervalNs() >= Notices.HELD_UP_NS;
+    }
+
     /** A queued batch may have older readings than those in flight. */
     private void sayWhatWaits() {
         List<Long> slides = Stream.concat(
@@ -228,8 +247,12 @@ final class Lane {
 
     /** All lanes tick together, so that their batches share the nodes' wake-ups, messages and forced writes. */
     private long nextTickNs(long nowNs) {
-        long intervalNs = Waits.toNanos(options.batchInterval()) * ticksABatch;
+        long intervalNs = intervalNs();
         return intervalNs == 0 ? nowNs : nowNs - nowNs % intervalNs + intervalNs;
+    }
+
+    private long intervalNs() {
+        return Waits.toNanos(options.batchInterval()) * ticksABatch;
     }
 
     void setTicksABatch(int ticks) {
@@ -370,6 +393,7 @@ final class Lane {
             if (nodes.nowNs() >= avoidedUntilNs) {
                 avoided.clear();
             }
+            cold = cold && isOverdue(flight.batch);
             backoffNs = 0;
             setWindow(windowRows + flight.batch.size());
             if (doubtful.stream().anyMatch(Verdicts.Run::forgotten)) {

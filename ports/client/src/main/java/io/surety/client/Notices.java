@@ -103,12 +103,20 @@ final class Notices {
 
     /** What is offered just before its second is due gets no wait, as it would get no notice in time if it were alone. */
     private long passedMs() {
-        programMayLag |= outbox.programMayBeWaiting();
+        programMayLag |= outbox.programMayBeWaiting() || keptBackMayBeDue();
         Position oldest = outbox.oldestUnanswered();
         long reachedMs = Math.min(horizon.clockMsAt(oldest.offeredNs()), oldest.newestMs());
         return programMayLag || reachedMs == Long.MIN_VALUE
                 ? Long.MIN_VALUE
                 : reachedMs + Math.min(HELD_UP_NS / 1_000_000, latenessMs / 10);
+    }
+
+    /**
+     * A thread that goes on sending may yet keep one source's readings back until its last have verdicts. Those were taken
+     * during the wait, so they come due only if it lasts about the lateness.
+     */
+    private boolean keptBackMayBeDue() {
+        return outbox.longestWaitNs() >= Math.max(HELD_UP_NS, latenessMs * 1_000_000 - HELD_UP_NS);
     }
 
     private static long drawId() {

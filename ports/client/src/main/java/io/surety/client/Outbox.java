@@ -124,6 +124,10 @@ final class Outbox {
         return !queueOf(partition).isEmpty();
     }
 
+    synchronized @Nullable Outgoing nextUnsent(int partition) {
+        return queueOf(partition).peek();
+    }
+
     synchronized List<Long> unsentSlides(int partition) {
         return slidesOf(queueOf(partition).stream().map(batch -> batch.readings));
     }
@@ -136,6 +140,11 @@ final class Outbox {
     /** Where the program stood when it offered the oldest reading that has no verdict, or where it stands now. */
     synchronized Position oldestUnanswered() {
         return unanswered.stream().map(batch -> batch.position).reduce(position(), Position::earliest);
+    }
+
+    /** For how long the oldest reading with no verdict has waited. */
+    synchronized long longestWaitNs() {
+        return unanswered.isEmpty() ? 0 : System.nanoTime() - unanswered.getFirst().openedNs;
     }
 
     /** Whether some thread of the program may have stopped to wait for a verdict. */

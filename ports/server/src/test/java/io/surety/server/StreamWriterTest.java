@@ -278,6 +278,48 @@ class StreamWriterTest {
         assertThat(holdUps()).filteredOn(told -> !before.contains(told)).allMatch(told -> told.passedMs() < 0);
     }
 
+    /** Its one thread may be keeping back the readings of a second source, until that one's last have their verdicts. */
+    @Test
+    void norOnceASendHasWaitedForTheLateness() throws Exception {
+        StreamWriter writer = openAtTenSeconds();
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> gate);
+        var _ = writer.send(readingAt(10_000));
+        CompletableFuture<Void> lateness = after(FakeGateway.SCHEMA.latenessMs());
+        CompletableFuture<Void> patience = after(20_000);
+        while (!patience.isDone() && !(lateness.isDone() && lastSaidNoProgress())) {
+            var _ = writer.send(readingAt(16_000));
+            Thread.sleep(10);
+        }
+        gate.complete(null);
+        writer.flush();
+        Thread.sleep(1_000);
+
+        long nextIsDueMs = 11_000 + FakeGateway.SCHEMA.latenessMs();
+        assertThat(holdUps()).isNotEmpty().allMatch(told -> told.passedMs() < nextIsDueMs);
+    }
+
+    /** It is tried often, since a writer claims nothing if its thread happens to be kept from running. */
+    @Test
+    @ExpectedToFail(value = "its readings look like stragglers", withExceptions = AssertionError.class)
+    void norAfterAShorterWaitIfThatSourceWasBehindAlready() throws Exception {
+        StreamWriter writer = openAtTenSeconds();
+        for (int tries = 0; tries < 20; tries++) {
+            pushBackOnce();
+            var _ = writer.send(readingAt(4_500));
+            writer.send(readingAt(15_000)).join();
+            Thread.sleep(1_000);
+
+            assertThat(holdUps()).allMatch(told -> told.passedMs() < 6_000 + FakeGateway.SCHEMA.latenessMs());
+            writer = client.writer("readings");
+        }
+    }
+
+    private boolean lastSaidNoProgress() {
+        List<HoldUp> told = List.copyOf(cluster.gateways.getFirst().holdUps);
+        return !told.isEmpty() && told.getLast().passedMs() < 0;
+    }
+
     private StreamWriter openAtTenSeconds() throws IOException {
         open(ClientOptions.DEFAULTS);
         cluster.gateways.forEach(gateway -> gateway.horizonMs = 20_000);
