@@ -36,6 +36,7 @@ An entry that a later one overturned says so here, and links to it at its head.
 - [Any open second may spill](any-second-spills.md)
 - [Answers in an outage](answers-in-an-outage.md)
 - [A stall of half a second made results 2 to 20 s late](a-stall-that-held-seconds.md)
+- [Three ways in which `outage` still refused readings](three-refusals.md)
 
 ## Storage
 

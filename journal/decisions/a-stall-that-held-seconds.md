@@ -25,7 +25,7 @@ Four things keep the backlogs that were saved before:
 
 **The first version lost backlogs.** It went by the newest second alone. A tester paused two of three nodes for 7 s, six times, under a small gateway that waits for each verdict. Of its 435 readings, the client of 0.3.1 lost none in any case. The new one lost 25 after one row from the year 2100, 5 beside a device that was 9 s ahead, 12 beside a second thread that sent live, and 127 with a lateness of 0.5 s. Hence the rule about silent threads, and a margin of at most a tenth of the lateness.
 
-What still cannot be seen is one thread that serves two sources, and holds one back until it has its verdicts. That source's late offers look like stragglers.
+What still cannot be seen is one thread that serves two sources, and holds one back until it has its verdicts. That source's late offers look like stragglers. [Most of that](three-refusals.md#one-thread-two-sources) has since been covered.
 
 A lost word of progress costs only the old wait. A node's own notices carry the spell of their batch, so that the writer's word ends them too. Since notices of different writers no longer merge, a node sends all that it has for a peer in one call.
 

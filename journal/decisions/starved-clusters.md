@@ -59,7 +59,7 @@ The real case, at `16470a89` on a quiet machine, with three clusters side by sid
 
 **Cold code.** Thirty seconds of nine cores are 6.75 CPU-seconds for each JVM, and the compilers take half. The rest of the profile is flat, with no method over 5%. Even with no C2 the best first result came after 32 s.
 
-**The refusals.** In the runs that were traced, the cold sender needed 10 s to get its first batch through, and no notice went ahead of it. A stream with no history is never short, so the second closed. That is not mended.
+**The refusals.** In the runs that were traced, the cold sender needed 10 s to get its first batch through, and no notice went ahead of it. A stream with no history is never short, so the second closed. [One cause](three-refusals.md) has since been mended.
 
 ## What failed, or was left
 

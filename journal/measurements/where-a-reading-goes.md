@@ -96,7 +96,7 @@ No seed had readings enough for a dense second. About one in seven now has a `Cr
 - **A partition that had lent its allowance took itself for full.** The crowd's partition had borrowed up to 1,067 of `max_rate`, and used 735. The other nine had lost nearly all their readings, which each would hold for by itself, but only with room. It looked for that in its own allowance, though it could have borrowed 332 back. Now [any partition's room counts](tests-changed-for-scale-and-upgrades.md#the-loss), as it did for the whole stream. `keys: silent` had the same mistake in choosing the homes that may owe a held second. `OwedSecondsTest` has both, and each lost readings before.
 - **The whole stream's rule was blind**, as it is documented to be. A quarter of the keys kept a rhythm, none was proven after 10 s, and a second with one reading, from before the fleet came on, was the least count. That stays: such a fleet is held only for a fall that one partition can tell by itself.
 
-To see it at `687b4d97`, have `Setup` give meters and a crowd to every cluster that may have meters, keeping its draws and its `outage`. With the fix, seeds 2001 to 2060 of that kind pass. `HoldRule.mayLack` still sees a sudden fall only with room of its own. That could matter where no key owes and the count was once lower, but no test has shown it.
+To see it at `687b4d97`, have `Setup` give meters and a crowd to every cluster that may have meters, keeping its draws and its `outage`. With the fix, seeds 2001 to 2060 of that kind pass. `HoldRule.mayLack` still sees a sudden fall only with room of its own. That could matter where no key owes and the count was once lower, and [it did](../decisions/three-refusals.md). Regular seeds now have the pairing.
 
 `WildCostsTest` bounds the bytes that a node writes and reads for a reading. They are 9.1 and 11.1 at its 100,000 plugs.
 
