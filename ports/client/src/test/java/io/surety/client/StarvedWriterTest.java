@@ -38,7 +38,7 @@ class StarvedWriterTest {
 
     @BeforeEach
     void open() throws IOException {
-        port = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+        port = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
         List<String> addresses = List.of("127.0.0.1:" + port.getLocalPort());
         StreamRoute route = StreamRoute.even(7, OutboxTest.SCHEMA, addresses, addresses);
         ClientOptions options = ClientOptions.DEFAULTS.withBatchInterval(Duration.ZERO);
