@@ -29,6 +29,7 @@ So its vertex waits for an `Onset`, which the switch's commit writes. The inner 
 ## Wrong guesses
 
 - Results first showed the query's globals, as other readers of inner tasks do. A webhook is called whenever a global changes, so an alert on the fleet's median would have paged every second.
+- Holding back a revision's retirement seemed enough to keep its state. But after two lost control nodes, the log can lack what the map has done. The old revision was then given up while the new one needed it again, and the alert waited for ever. It now begins afresh.
 
 ## Checked
 
@@ -38,6 +39,6 @@ Three real nodes on a crowded machine had 200 feeders, of which 20 died. One nod
 
 ## What stands in the way
 
-- **Unchanged state is written again at each result**, and passes through a derived stream. So empty time is not free while a key fires or counts.
+- **Unchanged state is written again at each result**, and passes through a derived stream. So empty time is not free while a key fires or counts. In the simulation, a jump of 700 days with one key and `forget: 1h` took about 5 s of real time, for 3,600 results with a row. The default of 30 days has 720 times as many at a slide of a second; that was not run.
 - **Every row of the query is shuffled once**, though most are quiet. A query whose rows are already at the right partitions could skip that.
 - **A task that must begin afresh loses its firing keys.** A salvage reads no derived feed.

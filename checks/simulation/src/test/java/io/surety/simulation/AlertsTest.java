@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Alerts whose answers are worked out by hand. {@link RandomGraphsTest} holds random ones against the reference. */
@@ -24,7 +26,7 @@ class AlertsTest {
             "SELECT feeder, MAX(CASE WHEN a <> 7 THEN a END) AS watts FROM " + SECONDS + " GROUP BY window_end, feeder";
     private static final String OVERLOAD = "when: watts > 250, for: 2s, clear: watts < 230, clear_for: 1s";
 
-    private final Grid grid = new Grid(1, 3);
+    private Grid grid = new Grid(1, 3);
 
     /** A 7 is a row with a null, and a dash is no row. */
     @Test
@@ -131,6 +133,32 @@ class AlertsTest {
                         .mapToObj(feeder -> Map.<String, Object>of(
                                 "feeder", "f" + feeder, "watts", 260L + feeder, "since", first + 3))
                         .toList());
+    }
+
+    /** The last control node's log lacks the revision. Its node's peers have retired the one before, or deleted it. */
+    @ParameterizedTest
+    @CsvSource({"14, 1h", "25, 5s"})
+    void itGoesOnAfterTheLossOfTwoControlNodes(int cutOffSeconds, String retain) {
+        grid = new Grid(1, 5);
+        // It takes the control nodes, so that the readings lose only one replica.
+        grid.apply(
+                "streams: {first: {columns: {ts: TIMESTAMP, k: BIGINT}, time: ts, key: [k], lateness: 3s, partitions: 1}}");
+        grid.declare("partitions: 1, retain: 10m");
+        String terms = "retain: " + retain + ", revision";
+        grid.apply(task(WATTS, "when: watts >= 0", 1).replace("revision", terms));
+        grid.goLive();
+        grid.run(10);
+        grid.apply(task(WATTS, "when: watts >= 0", 2).replace("revision", terms));
+        grid.simulation.network().isolate(grid.cluster.machine(2).address());
+        grid.run(cutOffSeconds);
+
+        grid.simulation.schedule(100, grid.simulation.network()::healAll);
+        TwoLostNodes.loseAndRecover(grid, 2, 0, 1);
+        grid.run(20);
+
+        JsonNode result = grid.results("t", now() - 5, now() - 5).getFirst();
+        assertThat(result.get("rows")).hasSize(5);
+        assertThat(result.get("revision").asInt()).isEqualTo(2);
     }
 
     @Test

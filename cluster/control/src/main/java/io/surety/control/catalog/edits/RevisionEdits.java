@@ -128,7 +128,7 @@ public final class RevisionEdits {
         List<TaskEntry> all = Revisions.of(draft.map(), revision).all();
         List<TaskEntry> gone =
                 all.stream().filter(each -> each.id() <= revision.id()).toList();
-        if (!gone.stream().allMatch(TaskEntry::retired)
+        if (!gone.stream().allMatch(each -> each.retired() && !AlertStarts.isAwaited(draft, each))
                 || !new Graph(draft.map())
                         .readersOf(Source.task(revision.name()))
                         .isEmpty()) {

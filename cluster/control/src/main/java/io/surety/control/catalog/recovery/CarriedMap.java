@@ -66,8 +66,10 @@ public final class CarriedMap {
         }
         Mending.labelLostMajorities(draft, losing);
         List<TaskEntry> stranded = new ArrayList<>();
+        // The later map may have deleted the revision whose keys an alert has yet to take over, as far as the log
+        // knows.
         List<VertexEntry> fed = draft.map().vertices().stream()
-                .filter(vertex -> canGoOn(draft, vertex))
+                .filter(vertex -> canGoOn(draft, vertex) || vertex.onset() != null)
                 .toList();
         for (StreamEntry stream : draft.map().startedStreams()) {
             if (missed) {
