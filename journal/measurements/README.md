@@ -24,6 +24,8 @@
 - [Where a reading's time goes, and what that led to](where-a-reading-goes.md)
 - [Two hundred nodes, from their first result](two-hundred-nodes.md)
 - [Forty million uneven plugs on thirty nodes](forty-million-uneven-plugs.md)
+- [A thousand small nodes](a-thousand-small-nodes.md)
+- [Four million plugs through the whole series](the-whole-series.md)
 
 ## Checks of the product and its tests
 

@@ -78,7 +78,7 @@ On a machine that is short of CPU, reconnecting [takes much longer](../decisions
 
 ## Large clusters
 
-Every figure here is one run of [the distributed benchmark](../../docs/large-clusters.md#the-distributed-benchmark), with a new seed and no wrong answer. Nodes were virtual
+Every figure here is one run of [the distributed benchmark](../../docs/internals/distributed-benchmark.md), with a new seed and no wrong answer. Nodes were virtual
 machines of two AMD EPYC cores and 8 GB, 1 to 2 ms apart, and senders had four cores. Their network runs through tunnels that took 0.3 to 0.5 of a core, which
 `server_cores` leaves out. Their clocks differ by tens of milliseconds.
 
