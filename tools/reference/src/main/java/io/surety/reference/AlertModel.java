@@ -35,6 +35,8 @@ public final class AlertModel {
     }
 
     /**
+     * Starts with no key firing.
+     *
      * @param first the task's first window_end
      * @param ruleAt by window_end. Each revision has a rule that equals no other's.
      */

@@ -77,7 +77,7 @@ public record CountsEntry(
         return new CountsEntry(id, same, start, ranges, movedAfter, earlier, addedAfter, standing, last);
     }
 
-    /** @param end Long.MAX_VALUE for none */
+    /** With the highest standing among its tasks and their last slide, or Long.MAX_VALUE for none. */
     public CountsEntry neededAs(Standing highest, long end) {
         return new CountsEntry(
                 id,

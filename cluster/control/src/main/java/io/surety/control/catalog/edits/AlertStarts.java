@@ -64,9 +64,12 @@ final class AlertStarts {
 
     private static Optional<VertexEntry> vertexOf(ClusterMap map, TaskEntry revision) {
         return map.vertices().stream()
-                .filter(vertex -> vertex.alert() instanceof AlertRule rule
-                        && rule.task().equals(revision.name())
-                        && rule.revision() == revision.revision())
+                .filter(vertex -> {
+                    AlertRule rule = vertex.alert();
+                    return rule != null
+                            && rule.task().equals(revision.name())
+                            && rule.revision() == revision.revision();
+                })
                 .findFirst();
     }
 }
