@@ -48,6 +48,8 @@ Now a replica tells the controller when it has cut its feed, and when a tie begi
 | Carrying it in the survey | Up to 2 s later, and it needs a rule for what has been heard. A call that is repeated until it commits needs none. |
 | Working out each reader's last affected result | Needless. Every stream downstream is in doubt up to the present, and later headers inherit from there. |
 
+That was too short after a tie. Nobody cuts a feed then, and a third replica that returns copies either side's changes. So once the odd node had been emptied, as the manual says, a sound one served the odd rows as exact, with no doubt, until the next base. A tie's doubt now reaches that base, up to five minutes on. A tie that a vote soon ends pays that too, since its start cannot know.
+
 A replica's preview of a base slide was a second copy of its rows, which the cut had left. An outvoted replica no longer answers from it.
 
 `OddReplicaTest` changes a constant in the plan on its way to one simulated node. Subscribers got the odd rows, and then the error, the doubt and the right rows.
@@ -57,7 +59,7 @@ A replica's preview of a base slide was a second copy of its rows, which the cut
 - It detects, and does not prevent. The odd rows can reach subscribers with no doubt in the second or two before that (`noSubscriberGetsThemWithoutADoubt`). A subscription that has ended by then, or an SQL query, is not told.
 - Digests and unsent reports are on the heap. If the odd node stops before it is found out, nobody learns.
 - In a tie nobody knows which rows are odd, so either may be served, with the doubt.
-- A derived stream keeps the wrong rows that it has saved. Its tasks have the doubt for as long.
+- A derived stream keeps the wrong rows that it has saved. Its tasks have the doubt for as long. An alert that those rows raised or cleared stays so after its doubt has ended.
 - Counts and blocks are not compared. A partition's `Agreement` covers its saved rows and keys.
 - In a backfill, replicas that are over 16 values apart are not compared until they meet.
 - A tie whose slide is already safe cannot be broken by a third that was down, since that one copies the slide.

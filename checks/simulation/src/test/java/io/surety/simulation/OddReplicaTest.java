@@ -42,6 +42,7 @@ class OddReplicaTest {
     private final Homes homes = new Homes(1, 3);
     private final SimulatedCluster cluster = homes.cluster;
     private int odd;
+    private boolean misleading = true;
 
     @BeforeEach
     void misleadAReplicaThatIsAskedFirst() {
@@ -57,7 +58,8 @@ class OddReplicaTest {
                 .orElseThrow());
         byte[] other = Long.toString(RARE).getBytes(UTF_8);
         homes.simulation.network().eavesdrop((address, message) -> {
-            String text = address.equals(cluster.machine(odd).address()) ? new String(message, ISO_8859_1) : "";
+            boolean misled = misleading && address.equals(cluster.machine(odd).address());
+            String text = misled ? new String(message, ISO_8859_1) : "";
             for (int at = text.indexOf("" + UNUSED); at >= 0; at = text.indexOf("" + UNUSED, at + 1)) {
                 System.arraycopy(other, 0, message, at, other.length);
             }
@@ -125,6 +127,36 @@ class OddReplicaTest {
                 .isEmpty();
     }
 
+    /** The third replica copies either side's changes, and every result builds on those until the next base. */
+    @Test
+    void afterATieTheyAreInDoubtForAsLongAsTheyMayBeServed() {
+        homes.apply(STREAM, Homes.task("t", COUNTS, ""), READER);
+        homes.run(5);
+        int third = 3 - odd - cluster.indexOf(cluster.status(0).controller());
+        cluster.machine(third).kill();
+        long slide = sendRareLoads();
+        cluster.restart(third);
+        homes.run(10);
+        misleading = false;
+        cluster.machine(odd).kill();
+        cluster.moveToSpare(odd);
+        cluster.machine(odd).expectDefects();
+        cluster.restart(odd);
+        homes.run(280);
+
+        for (int node = 0; node < 3; node++) {
+            for (String task : List.of("t", "reader")) {
+                List<JsonNode> results =
+                        Results.read(cluster, node, task, Homes.query(slide + 10, homes.now() - 8, ALL));
+                assertThat(results)
+                        .as(task + " at node " + node)
+                        .noneMatch(result ->
+                                isOdd(result, slide) && Results.doubtsOf(result).isEmpty());
+                assertThat(Results.doubtsOf(results.getLast())).isEmpty();
+            }
+        }
+    }
+
     @Test
     @ExpectedToFail(value = "rows are compared after they are sent", withExceptions = AssertionError.class)
     void noSubscriberGetsThemWithoutADoubt() {
@@ -136,6 +168,23 @@ class OddReplicaTest {
                 .flatMap(follower -> follower.results)
                 .noneMatch(result ->
                         isOdd(result, slide) && Results.doubtsOf(result).isEmpty());
+    }
+
+    /** A home has two readings for ten results, and only its odd row goes on saying so. */
+    @Test
+    @ExpectedToFail(
+            value = "a doubt goes by the window, and an alert outlasts that",
+            withExceptions = AssertionError.class)
+    void anAlertThatTheyRaisedIsInDoubtWhileItFires() {
+        String alert = "alert: {sql: \"SELECT home, n FROM t\", contract: {ceiling: 5s},"
+                + " alert: {when: n = 2, for: 10s, clear: n = 0}}";
+        homes.apply(STREAM, Homes.task("t", COUNTS, ""), alert);
+        long slide = sendRareLoads();
+        homes.run(10);
+
+        assertThat(homes.results("alert", slide + 20, slide + 20))
+                .noneMatch(result -> !result.get("rows").isEmpty()
+                        && Results.doubtsOf(result).isEmpty());
     }
 
     private List<Follower> followAtEachNode(String task) {

@@ -9,6 +9,7 @@ import io.surety.control.catalog.CleanStart;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.requests.Request;
 import io.surety.control.history.History;
+import io.surety.dataflow.host.Difference;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Method;
 import io.surety.platform.Network;
@@ -91,7 +92,8 @@ public final class ControlCalls {
     public static final Method<Confirm, Long> CONFIRM_TABLE = edit("confirm-table", Codec.json(Confirm.class));
     public static final Method<Sent, Long> WEBHOOKS_SENT = edit("webhooks-sent", Codec.json(Sent.class));
     public static final Method<Fenced, Long> FENCED = edit("fenced", Codec.json(Fenced.class));
-    public static final Method<SortedMap<Long, Long>, Long> DIFFERED = edit("differed", Codec.LONG.mapTo(Codec.LONG));
+    public static final Method<SortedMap<Long, Difference>, Long> DIFFERED =
+            edit("differed", Codec.LONG.mapTo(Difference.CODEC));
     public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));
 
     public static final Method<Apply, Outcome> APPLY = new Method<>(

@@ -2,6 +2,8 @@ package io.surety.control.catalog;
 
 import io.surety.control.catalog.Doubt.Cause;
 import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.host.Difference;
+import io.surety.operators.keyed.KeyedOperators;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -88,36 +90,45 @@ public final class Doubts {
     }
 
     /**
-     * Takes the slide after which replicas of a task's rows or of a vertex differed, by its id. The streams that are made from
-     * those may have saved either's. A task's doubt reaches its next result, so that whoever follows it sees one.
+     * Takes differences in a task's rows or in a vertex, by its id. The streams that are made from those may have saved
+     * either's. A task's doubt reaches its next result, so that whoever follows it sees one. After a tie it reaches its next
+     * base, since results until then are built on changes that may be the odd ones.
      */
-    public static void noteDifferences(Draft draft, Map<Long, Long> differAfter) {
+    public static void noteDifferences(Draft draft, Map<Long, Difference> differences) {
         ClusterMap map = draft.map();
-        differAfter.forEach((id, after) -> {
+        differences.forEach((id, difference) -> {
+            long after = difference.after();
             map.task(id).ifPresent(task -> {
                 StreamEntry stream = map.stream(task.streamId()).orElseThrow();
-                noteDifference(draft, id, stream, after, to -> task.resultAfter(to - 1));
-                noteDifferenceBeyond(draft, Source.task(task.name()), after);
+                long until = difference.tied()
+                        ? KeyedOperators.baseAfter(task.plan(), spreadThrough(draft, stream, after))
+                        : after;
+                noteDifference(draft, id, stream, after, until, to -> task.resultAfter(to - 1));
+                noteDifferenceBeyond(draft, Source.task(task.name()), after, until);
             });
             map.vertex(id)
                     .ifPresent(entry -> noteDifferenceBeyond(
-                            draft, Source.vertex(entry.vertex().name()), after));
+                            draft, Source.vertex(entry.vertex().name()), after, after));
         });
     }
 
-    private static void noteDifferenceBeyond(Draft draft, Source source, long after) {
+    private static void noteDifferenceBeyond(Draft draft, Source source, long after, long until) {
         Graph graph = new Graph(draft.map());
         graph.map().startedStreams().stream()
                 .filter(stream -> graph.upstreamOf(Source.stream(stream.name())).contains(source))
-                .forEach(stream -> noteDifference(draft, stream.id(), stream, after, to -> to));
+                .forEach(stream -> noteDifference(draft, stream.id(), stream, after, until, to -> to));
         draft.record("put " + source.name() + " in doubt after slide " + after, "its replicas computed different rows");
+    }
+
+    private static long spreadThrough(Draft draft, StreamEntry clock, long after) {
+        return Math.max(after, StreamSchema.slideOf(draft.clockMs(clock))) + SPREAD_SLIDES;
     }
 
     /** Several replicas tell of one difference. Each makes it longer, since clients reload their rows when a label changes. */
     private static void noteDifference(
-            Draft draft, long subject, StreamEntry clock, long after, LongUnaryOperator throughOf) {
+            Draft draft, long subject, StreamEntry clock, long after, long until, LongUnaryOperator throughOf) {
         long from = after;
-        long to = Math.max(after, StreamSchema.slideOf(draft.clockMs(clock))) + SPREAD_SLIDES;
+        long to = Math.max(until, spreadThrough(draft, clock, after));
         List<Doubt> others = new ArrayList<>();
         for (Doubt listed : draft.map().backups().doubts()) {
             if (listed.subject() == subject && listed.cause() == Cause.DIFFERED && listed.to() >= after) {

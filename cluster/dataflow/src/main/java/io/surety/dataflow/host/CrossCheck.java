@@ -31,8 +31,8 @@ public final class CrossCheck {
 
     /** Whoever must know that readers may have had rows which differ. */
     public interface Authority {
-        /** Takes the slide after which they differ, by the id of their task or vertex. It is asked again if it fails. */
-        CompletableFuture<?> tell(SortedMap<Long, Long> differAfter);
+        /** Takes them by the id of their task or vertex. It is asked again if it fails. */
+        CompletableFuture<?> tell(SortedMap<Long, Difference> differences);
     }
 
     /** For the slides past one. */
@@ -61,7 +61,7 @@ public final class CrossCheck {
     private final BackgroundPace pace;
     private final Authority authority;
     private final Map<FeedId, Examination> examined = new LinkedHashMap<>();
-    private final SortedMap<Long, Long> untold = new TreeMap<>();
+    private final SortedMap<Long, Difference> untold = new TreeMap<>();
     private boolean telling;
 
     public CrossCheck(Links links, FeedDirectory directory, BackgroundPace pace, Authority authority) {
@@ -89,16 +89,16 @@ public final class CrossCheck {
     }
 
     /** Safe on any loop. */
-    void differs(FeedId feed, long after) {
+    void differs(FeedId feed, Difference difference) {
         loop.execute(() -> {
-            untold.merge(feed.owner(), after, Math::min);
+            untold.merge(feed.owner(), difference, Difference::joinedWith);
             tell();
         });
     }
 
     private void tell() {
         if (!telling && !untold.isEmpty()) {
-            SortedMap<Long, Long> news = new TreeMap<>(untold);
+            SortedMap<Long, Difference> news = new TreeMap<>(untold);
             untold.clear();
             telling = true;
             Async.insist(loop, () -> true, () -> authority.tell(news), _ -> {

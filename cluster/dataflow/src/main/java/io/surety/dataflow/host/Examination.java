@@ -29,8 +29,8 @@ final class Examination {
         /** It or a peer is wrong, and nothing says which. Null once that is over. */
         void disputed(@Nullable String why);
 
-        /** Readers may have had other slides past this one than they would get now. */
-        void differs(long after);
+        /** Readers may have had other slides than they would get now. */
+        void differs(Difference difference);
     }
 
     private record Output(Span digests, boolean computed) {
@@ -134,7 +134,7 @@ final class Examination {
         // At its end, readers may still hold the slides of the side that has gone.
         if ((before == null) != (why == null)) {
             long after = Math.min(disputedBefore, firstDisputed()) - 1;
-            loop.execute(() -> subject.differs(after));
+            loop.execute(() -> subject.differs(new Difference(after, true)));
         }
         if (before != null || why != null) {
             loop.execute(() -> subject.disputed(why));
@@ -163,7 +163,7 @@ final class Examination {
             forget();
             subject.disputed(null);
             subject.outvoted(keptThrough, own.computed ? why : null);
-            subject.differs(keptThrough);
+            subject.differs(new Difference(keptThrough, false));
             givingUp = false;
         });
     }

@@ -199,8 +199,8 @@ public final class FeedPart
     }
 
     @Override
-    public void differs(long after) {
-        node.crossCheck().differs(feed.id(), after);
+    public void differs(Difference difference) {
+        node.crossCheck().differs(feed.id(), difference);
     }
 
     /** Whether what it has computed is to be forgotten. */

@@ -208,12 +208,13 @@ class CrossCheckTest implements FeedDirectory, LocalBlocks {
             replicas.add(this);
         }
 
-        private CompletableFuture<?> hear(Map<Long, Long> differAfter) {
+        private CompletableFuture<?> hear(Map<Long, Difference> differences) {
             if (!refusedOnce) {
                 refusedOnce = true;
                 return Async.unavailable("there is no controller");
             }
-            return CompletableFuture.completedFuture(told.add(differAfter.get(ROWS.owner())));
+            return CompletableFuture.completedFuture(
+                    told.add(differences.get(ROWS.owner()).after()));
         }
 
         Replica expectingErrors() {

@@ -284,6 +284,11 @@ public final class KeyedOperators {
         return restatedAt(plan) <= windowEnd ? Math.max(base, restatedAt(plan)) : base;
     }
 
+    /** A later slide from which on readers need no change up to this one. */
+    public static long baseAfter(QueryPlan plan, long slide) {
+        return plan.schedule().thinnedTo(BASE_SECONDS).endAfter(slide);
+    }
+
     private static long restatedAt(QueryPlan plan) {
         return plan.restatedAfter() == null ? Long.MIN_VALUE : plan.resultAfter(plan.restatedAfter());
     }
