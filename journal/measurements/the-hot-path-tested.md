@@ -21,12 +21,12 @@ A short audit seldom reuses a file of 16 MiB. So those runs used a build whose `
 
 No answer was wrong, and no reading was lost.
 
-**A send can fail as unknown with no fault.** The client counts a `stale_ids` refusal as an attempt that may have saved the batch. If the batch has a reading older than `remember`, and the resend cannot be shown to have taken less than that, the future fails in place of saying `late`. It is a [known issue](../../docs/known-issues.md). Neither quick cure is safe:
+**A send can fail as unknown with no fault.** The client counts a `stale_ids` refusal as an attempt that may have saved the batch. If the batch has a reading older than `remember`, and the resend cannot be shown to have taken less than that, the future fails in place of saying `late`. It has since been fixed. Neither quick cure is safe:
 
 - The client cannot just discount the refusal. The gateway may have made an earlier attempt, of which it does not tell.
 - The gateway cannot just turn such a refusal into `unavailable`, as it does with an overload. Where its first attempt always fails, the client would never hear that its ids are stale.
 
-Doing both, and having the client send keys after a few failures, should work.
+So the gateway keeps the code, and says in the detail if it had made an earlier attempt. The client discounts any other such refusal. Sending keys after a few failures would have worked too, but costs most just when a leader has been lost.
 
 While a query that regroups is running, `/metrics` has zero counts of refusals for its hidden stream. They go with it, but each such query gives a scraper new series. Inner streams now get no such zeros.
 

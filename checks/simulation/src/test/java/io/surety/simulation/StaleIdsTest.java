@@ -17,6 +17,7 @@ import io.surety.simulation.clients.KnownIds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** A sender keeps its ids while the cluster gives them to other homes. Each load is its home's number, so a wrong credit shows. */
@@ -119,6 +120,23 @@ class StaleIdsTest extends Restoring {
         assertThat(route.partitionCount()).isEqualTo(2);
         assertThat(stale).isPositive();
         assertThat(ids.size()).isEqualTo(HOMES);
+    }
+
+    @Test
+    void aRefusalSaysWhetherItsNodeHadMadeAnEarlierAttempt() {
+        start();
+        int leader = route.nodes().indexOf(route.partitions().getFirst().leader());
+        contact = (leader + 1) % 3;
+        byte[] batch = new NumberedWriter(route.schema())
+                .write(batchOf(1, 1), new int[] {7}, 0)
+                .bytes();
+        ThrowingCallable send =
+                () -> cluster.simulation().await(cluster.gateway(contact).ingestAndTeach(route.id(), 0, batch, null));
+        learn(1);
+        assertThatThrownBy(send).hasMessageEndingWith("send its keys");
+
+        cluster.machine(leader).pause(5_000);
+        assertThatThrownBy(send).hasMessageEndingWith(Verdicts.MAY_HAVE_COUNTED);
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -271,6 +272,10 @@ public final class Leaders {
             } else if (failure.code() == ErrorCode.OVERLOADED && failures > 1) {
                 // Callers take overload to mean that no attempt can still run.
                 result.completeExceptionally(SuretyException.unavailable(failure.detail()));
+            } else if (failure.code() == ErrorCode.STALE_IDS && failures > 1) {
+                // The same goes for stale ids, but their sender has to hear of them.
+                result.completeExceptionally(new SuretyException(
+                        ErrorCode.STALE_IDS, failure.detail() + "; it was tried again, " + Verdicts.MAY_HAVE_COUNTED));
             } else {
                 result.completeExceptionally(failure);
             }

@@ -379,7 +379,7 @@ final class Lane {
         if (refusal == ErrorCode.MISDIRECTED) {
             node.noteForeignTo(ScopedId.mark(streamId));
         }
-        if (refusal == ErrorCode.OVERLOADED || refusal == ErrorCode.MISDIRECTED) {
+        if (reply instanceof Message.Failure failure && savesNothing(failure)) {
             flight.atLarge--;
         }
         if (reply instanceof Message.Judged judged && judged.verdicts().rows() == flight.batch.size()) {
@@ -416,6 +416,12 @@ final class Lane {
                             ? failure.toException()
                             : new SuretyException(ErrorCode.INTERNAL, "a node's reply does not match the batch"));
         }
+    }
+
+    private static boolean savesNothing(Message.Failure failure) {
+        return failure.code() == ErrorCode.OVERLOADED
+                || failure.code() == ErrorCode.MISDIRECTED
+                || (failure.code() == ErrorCode.STALE_IDS && !failure.detail().endsWith(Verdicts.MAY_HAVE_COUNTED));
     }
 
     /** A row is remembered from when it was saved. So if less time than that has passed, no attempt saved a forgotten one. */

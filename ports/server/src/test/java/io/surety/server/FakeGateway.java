@@ -123,6 +123,8 @@ final class FakeGateway implements Gateway {
     volatile List<TopicMapping> mappings = List.of();
     volatile int leader;
     volatile boolean tellsStaleIds;
+
+    volatile String staleDetail = "send its keys";
     volatile long horizonMs = Long.MAX_VALUE;
     volatile String lateDetail = "closed";
     volatile boolean serving = true;
@@ -234,7 +236,7 @@ final class FakeGateway implements Gateway {
     public CompletableFuture<Taught> ingestAndTeach(
             long streamId, int partition, byte[] batch, @Nullable Waited waited) {
         if (NumberedFormat.isNumbered(batch)) {
-            return CompletableFuture.failedFuture(new SuretyException(ErrorCode.STALE_IDS, "send its keys"));
+            return CompletableFuture.failedFuture(new SuretyException(ErrorCode.STALE_IDS, staleDetail));
         }
         return ingest(streamId, partition, batch, waited)
                 .thenApply(verdicts -> new Taught(verdicts, tellsStaleIds ? new int[verdicts.rows()] : Taught.NO_IDS));

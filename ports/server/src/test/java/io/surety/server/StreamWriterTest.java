@@ -159,10 +159,23 @@ class StreamWriterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a refusal of ids counts as an unanswered attempt", withExceptions = AssertionError.class)
     void anOldRowIsLateIfItWasOnlyResentForItsStaleId() throws Exception {
-        StreamWriter writer = openForgetful();
-        cluster.gateways.forEach(gateway -> gateway.tellsStaleIds = true);
+        assertThat(resendOldRowForItsId("send its keys").join().of(0)).isEqualTo(Verdict.LATE);
+    }
+
+    @Test
+    void butUnknownIfItsNodeHadMadeAnEarlierAttempt() throws Exception {
+        assertThatThrownBy(resendOldRowForItsId("tried again, " + Verdicts.MAY_HAVE_COUNTED)::join)
+                .hasMessageContaining("unknown whether");
+    }
+
+    private CompletableFuture<Verdicts> resendOldRowForItsId(String detail) throws IOException {
+        cluster = forgetfulCluster();
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+        for (FakeGateway gateway : cluster.gateways) {
+            gateway.tellsStaleIds = true;
+            gateway.staleDetail = detail;
+        }
         ReadingBatch forgotten = readings(1, 1);
         forgotten.longs(0)[0] = -1;
         assertThat(writer.send(forgotten).join().of(0)).isEqualTo(Verdict.LATE);
@@ -171,18 +184,21 @@ class StreamWriterTest {
             gateway.beforeIngest =
                     () -> loseTheReplyFor(FakeGateway.SCHEMA.rememberMs()).exceptionally(_ -> null);
         }
-        assertThat(writer.send(forgotten).thenApply(verdicts -> verdicts.of(0)))
-                .succeedsWithin(Duration.ofSeconds(30))
-                .isEqualTo(Verdict.LATE);
+        return writer.send(forgotten);
     }
 
     private StreamWriter openForgetful() throws IOException {
-        cluster = new FakeCluster(64 << 20);
-        for (FakeGateway gateway : cluster.gateways) {
+        cluster = forgetfulCluster();
+        return open(ClientOptions.DEFAULTS);
+    }
+
+    private static FakeCluster forgetfulCluster() throws IOException {
+        FakeCluster forgetful = new FakeCluster(64 << 20);
+        for (FakeGateway gateway : forgetful.gateways) {
             gateway.horizonMs = 3_600_000;
             gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
         }
-        return open(ClientOptions.DEFAULTS);
+        return forgetful;
     }
 
     private CompletableFuture<Void> loseTheReplyFor(long clockMs) {
