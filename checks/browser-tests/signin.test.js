@@ -69,3 +69,29 @@ test("signing out brings the form back", async () => {
   await page.getByRole("button", { name: "Sign out" }).click();
   await see("#sign-in", "read.token");
 });
+
+test("a customer's token opens only its own rows, until it is revoked", async () => {
+  const asAdmin = async (method, path, data) => {
+    const headers = { Authorization: `Bearer ${cluster.token("admin")}` };
+    const reply = await page.request.fetch(`${cluster.nodes[1].url}/v1/${path}`, { method, data, headers: { ...headers, "Content-Type": "text/csv" }, timeout: 0 });
+    if (reply.headers()["retry-after"]) return page.waitForTimeout(200).then(() => asAdmin(method, path, data));
+    return reply.json();
+  };
+  const sums = (key) => `{sql: "SELECT ${key}, SUM(load) AS total FROM TUMBLE(TABLE meters, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_end, ${key}", contract: {ceiling: 9s}}`;
+  const meters = "{columns: {ts: TIMESTAMP, home: BIGINT, plug: BIGINT, load: BIGINT}, time: ts, key: [home, plug], lateness: 1s, clock: manual}";
+  await asAdmin("POST", "apply", `{streams: {meters: ${meters}}, tasks: {by_home: ${sums("home")}, by_plug: ${sums("plug")}}}`);
+  await asAdmin("POST", "streams/meters/clock", '{"now": 1700000000}');
+  await asAdmin("POST", "streams/meters/readings", "ts,home,plug,load\n1700000000,17,1,4141\n1700000000,18,1,5252");
+  await asAdmin("POST", "streams/meters/clock", '{"now": 1700000002}');
+  let token;
+  // If an answer was lost, that name is taken.
+  let attempt = 0;
+  while (!token) ({ token } = await asAdmin("POST", "tokens", JSON.stringify({ name: `home${++attempt}`, read: ["*"], key: 17 })));
+
+  await signIn(token);
+  await see("#top", "4141");
+  await page.locator("#history", { hasNotText: "Loading" }).waitFor({ state: "attached" });
+  assert.doesNotMatch(await page.locator("main").textContent(), /5252|by_plug|undefined|Cannot /);
+  await asAdmin("DELETE", `tokens/home${attempt}`);
+  await see("#complaint", "not a token of this cluster");
+});

@@ -181,6 +181,7 @@ An entry that a later one overturned says so here, and links to it at its head.
 - [A load acts on what it knows](what-a-load-assumes.md)
 - [Counts of refusals go to a neighbour](refusals-on-two-disks.md)
 - [Unhurried devices, and room at the warm nodes](unhurried-devices.md)
+- [Scoped tokens](scoped-tokens.md)
 
 ## Tests and documents
 

@@ -15,6 +15,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.platform.HeapBudget;
 import io.surety.server.access.Access;
+import io.surety.server.access.Gatekeeper;
 import io.surety.server.binary.BinaryConnection;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
@@ -77,9 +78,10 @@ final class Ports {
     private final MemoryBudget budget = new MemoryBudget(new HeapBudget(1 << 30), 64 << 20);
     private final Endpoints endpoints =
             new Endpoints(gateway, merger, registry, new Parsers(executor, executor), executor, Receivers.NONE);
+    private final Gatekeeper keeper = new Gatekeeper(Access.OPEN, gateway);
     private final HttpPort http =
-            new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Access.OPEN, budget);
-    private final MqttPort mqtt = new MqttPort(gateway, merger, executor, Access.OPEN, budget, 32 << 20);
+            new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), keeper, budget);
+    private final MqttPort mqtt = new MqttPort(gateway, merger, executor, keeper, budget, 32 << 20);
 
     Ports() {
         adopt(background);
@@ -98,7 +100,7 @@ final class Ports {
     }
 
     String binary(byte[] input) {
-        return talk(new LoopChannel(new BinaryConnection(gateway, Access.OPEN, budget)), input);
+        return talk(new LoopChannel(new BinaryConnection(gateway, keeper, budget)), input);
     }
 
     /** Gives the reply. Fails if a node halts, or the server logs a warning, as it does for its own bugs. */

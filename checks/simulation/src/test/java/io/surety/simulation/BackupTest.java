@@ -121,6 +121,17 @@ class BackupTest {
     }
 
     @Test
+    void aRestoreRevokesAllIssuedTokens() {
+        fleet.start("");
+        IssuedTokensTest.issue(fleet.cluster, 0, "billing");
+        backUp();
+        restore(3);
+        fleet.cluster.awaitServing();
+
+        assertThat(simulation.await(fleet.cluster.gateway(1).tokens().list())).isEmpty();
+    }
+
+    @Test
     void aSecondRestoreKeepsTheLabelsOfTheFirst() {
         fleet.start("");
         backUp();

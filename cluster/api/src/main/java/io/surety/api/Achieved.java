@@ -28,4 +28,21 @@ public record Achieved(
         long maxDelayMs,
         String cause) {
     public static final long SPAN_SECONDS = 60;
+
+    public Achieved withCause(String other) {
+        return new Achieved(
+                results,
+                approximate,
+                degraded,
+                delayed,
+                failed,
+                withGap,
+                withDoubts,
+                maxRankError,
+                minCoverage,
+                ceilingMs,
+                delayMs,
+                maxDelayMs,
+                other);
+    }
 }

@@ -123,6 +123,8 @@ public interface Gateway {
 
     Webhooks webhooks();
 
+    Tokens tokens();
+
     CompletableFuture<StreamRoute> route(String stream);
 
     /** Saves one partition's encoded {@link ReadingBatch}, finding its leader and riding out a short failover. */

@@ -88,6 +88,12 @@ public record ResultQuery(
         this(from, until, rows, limit, step, key, skipEmpty, HashRange.ALL);
     }
 
+    /** For some rows of one particular task. */
+    public ResultQuery of(List<String> otherKey, long taskId) {
+        Tracking pinned = new Tracking(tracking.clusterId, taskId, tracking.progress, tracking.leaps);
+        return new ResultQuery(from, until, rows, limit, step, otherKey, skipEmpty, share, pinned, background);
+    }
+
     public ResultQuery inBackground() {
         return new ResultQuery(from, until, rows, limit, step, key, skipEmpty, share, tracking, true);
     }

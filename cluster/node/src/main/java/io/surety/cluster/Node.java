@@ -18,6 +18,7 @@ import io.surety.api.ResultQuery;
 import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
+import io.surety.api.Tokens;
 import io.surety.api.UpgradeStatus;
 import io.surety.api.Waited;
 import io.surety.api.Webhooks;
@@ -27,6 +28,7 @@ import io.surety.backup.StepServer;
 import io.surety.cluster.gateway.BackupRequests;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
+import io.surety.cluster.gateway.TokenRequests;
 import io.surety.cluster.gateway.WebhookRequests;
 import io.surety.cluster.kept.KeptRequests;
 import io.surety.cluster.sessions.SessionRequests;
@@ -203,6 +205,12 @@ public final class Node implements Gateway {
     public Webhooks webhooks() {
         return new WebhookRequests(
                 loop, () -> member().services(), () -> member().requests(), () -> member().webhookProgress());
+    }
+
+    @Override
+    public Tokens tokens() {
+        Member known = member;
+        return new TokenRequests(loop, known == null ? null : known.services(), () -> member().requests());
     }
 
     @Override

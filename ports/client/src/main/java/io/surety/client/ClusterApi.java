@@ -33,7 +33,7 @@ import java.util.regex.Pattern;
 public final class ClusterApi {
     private static final String STATUS = "/v1/status";
     private static final Pattern TAKES_A_TICKET = Pattern.compile(
-            "/v1/(apply|survive|(tasks|streams|webhooks)/[^/]+|streams/[^/]+/(clock|confirm)|nodes/[^/]+/drain)(\\?.*)?");
+            "/v1/(apply|survive|(tasks|streams|webhooks|tokens)/[^/]+|streams/[^/]+/(clock|confirm)|nodes/[^/]+/drain)(\\?.*)?");
     private static final Pattern TICKET = Pattern.compile("\"ticket\":\"([^\"]+)\"");
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(10);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);

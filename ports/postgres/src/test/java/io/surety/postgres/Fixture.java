@@ -39,8 +39,12 @@ abstract class Fixture {
         ServerSocketChannel socket =
                 ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         opened.addAll(List.of(link, socket));
-        RemoteResults.serve(link, results);
-        new Sessions(new RemoteResults(dir.resolve("r")), () -> {}).serve(socket);
+        RemoteResults.serve(link, _ -> results);
+        Sessions sessions = new Sessions(() -> {});
+        Acceptor.start(
+                "postgres-session",
+                socket,
+                (in, out) -> sessions.talk(new RemoteResults(dir.resolve("r"), 1), in, out));
         port = socket.socket().getLocalPort();
         connection = connect("");
         ask("set time zone 'UTC'");

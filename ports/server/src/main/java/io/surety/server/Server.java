@@ -10,6 +10,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.api.Gateway;
 import io.surety.query.manifest.Replanner;
 import io.surety.server.access.Access;
+import io.surety.server.access.Gatekeeper;
 import io.surety.server.binary.BinaryConnection;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
@@ -64,18 +65,23 @@ public final class Server implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("status-log", true));
     private final ExecutorService compiler =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-compile", true));
+    private final ScheduledExecutorService sweeping =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("token-sweep", true));
     private final EventLoopGroup addedLoops = loops("added-io", 1);
     private final ClientFiles files = ClientFiles.ofThisProcess();
     private final String bindHost;
+    private final Gatekeeper keeper;
+
     private BooleanSupplier crowded = () -> false;
     private int httpPort;
     private int ingestPort;
     private int mqttPort;
 
-    private Server(boolean secured, String bindHost) {
+    private Server(Gatekeeper keeper, String bindHost) {
+        this.keeper = keeper;
         this.bindHost = bindHost;
         // Each sends batches of its own, so few are cheaper. But a fleet's handshakes need every core.
-        mqttThreads = Math.clamp(secured ? CORES : CORES / 2, 1, 8);
+        mqttThreads = Math.clamp(keeper.access().secured() ? CORES : CORES / 2, 1, 8);
         mqttLoops = new MultiThreadIoEventLoopGroup(
                 mqttThreads, new DefaultThreadFactory("mqtt-io", true), Ticks.newFactory());
     }
@@ -129,7 +135,8 @@ public final class Server implements AutoCloseable {
         PrometheusRegistry registry = new PrometheusRegistry();
         MeteredGateway gateway = new MeteredGateway(node, registry);
         InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
-        Server server = new Server(access.secured(), bindHost);
+        Gatekeeper keeper = new Gatekeeper(access, gateway);
+        Server server = new Server(keeper, bindHost);
         Merger merger = new Merger(gateway, server.merging);
         Endpoints endpoints = new Endpoints(
                 gateway,
@@ -138,14 +145,15 @@ public final class Server implements AutoCloseable {
                 new Parsers(server.parsers, server.largeParsers),
                 server.compiler,
                 receivers);
+
         ClientFiles files = server.files;
-        HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(node.heap(), httpBytes));
+        HttpPort http = new HttpPort(endpoints, httpAddress, keeper, new MemoryBudget(node.heap(), httpBytes));
         MemoryBudget binaryBudget = new MemoryBudget(node.heap(), binaryBytes);
         MqttPort mqtt = new MqttPort(
                 gateway,
                 merger,
                 server.keeping,
-                access,
+                keeper,
                 new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES),
                 MQTT_BUDGET_BYTES / 2 / server.mqttThreads);
         server.crowded = mqtt::isCrowded;
@@ -158,7 +166,7 @@ public final class Server implements AutoCloseable {
                     1,
                     server.binaryLoops,
                     new Admission("binary", ClientFiles.Kind.OTHER, files),
-                    pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
+                    pipeline -> pipeline.addLast(new BinaryConnection(gateway, keeper, binaryBudget)));
             server.mqttPort = new Listener(server.accepting, DeviceChannel.Acceptor::new, access, bindHost)
                     .listen(
                             mqttPort,
@@ -170,6 +178,7 @@ public final class Server implements AutoCloseable {
             server.close();
             throw e;
         }
+        keeper.keepSweeping(server.sweeping);
         files.keepMeasuring(server.statusLog);
         StatusLog.start(gateway, server.statusLog);
         RefusalLog.start(gateway.refusals(), server.statusLog);
@@ -189,6 +198,11 @@ public final class Server implements AutoCloseable {
     /** Whether devices are connecting faster than they can be greeted. */
     public boolean isCrowded() {
         return crowded.getAsBoolean();
+    }
+
+    /** For a port that is added. */
+    public Gatekeeper gatekeeper() {
+        return keeper;
     }
 
     public int httpPort() {
@@ -217,6 +231,7 @@ public final class Server implements AutoCloseable {
         largeParsers.shutdownNow();
         compiler.shutdownNow();
         statusLog.shutdownNow();
+        sweeping.shutdownNow();
     }
 
     private static EventLoopGroup loops(String name, int threads) {

@@ -21,12 +21,13 @@ function charts(task, results) {
     return chart(title, points, from, task.newest, options);
   };
   const newest = results.at(-1);
-  const globals = Object.keys(newest.globals).map((name) =>
+  const globals = Object.keys(newest.globals ?? {}).map((name) =>
     draw(`${name} (${newest.quality.level}${newest.quality.gap ? ", with a gap" : ""}${newest.quality.doubts ? ", in doubt" : ""})`, (result) => result.globals[name], {
       write: typeOf(task, name) === "TIMESTAMP" ? timestamp : undefined,
     }),
   );
-  const readings = draw("readings in the newest slide", (result) => result.slide_readings);
+  // A token for one key is told nothing of the fleet.
+  const readings = "slide_readings" in newest ? [draw("readings in the newest slide", (result) => result.slide_readings)] : [];
   const ceilingMs = task.recent?.ceiling_ms;
   const delayMs = (result) => {
     const takenMs = Math.round((result.decided_at - result.window_end) * 1000);
@@ -34,7 +35,7 @@ function charts(task, results) {
     return takenMs > ceilingMs && !result.quality.delayed ? null : takenMs;
   };
   const delay = () => draw("from window_end to decision", delayMs, { limit: ceilingMs, write: seconds });
-  return [...globals, readings, ...(ceilingMs > 0 ? [delay()] : [])];
+  return [...globals, ...readings, ...(ceilingMs > 0 ? [delay()] : [])];
 }
 
 /** A subscription ends at a result that failed, so the charts start again after it. */

@@ -7,7 +7,7 @@ const form = document.getElementById("sign-in");
 const signOut = document.getElementById("sign-out");
 
 const COMPLAINTS = {
-  unauthorized: "That is not a token of this cluster.",
+  unauthorized: "That is not a token of this cluster, or is one no longer.",
   forbidden: "That token may only send readings. Use the read token.",
 };
 

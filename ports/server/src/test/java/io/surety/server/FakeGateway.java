@@ -22,6 +22,7 @@ import io.surety.api.ResultsGoneException;
 import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
+import io.surety.api.Tokens;
 import io.surety.api.UpgradeStatus;
 import io.surety.api.Waited;
 import io.surety.api.Webhooks;
@@ -195,6 +196,11 @@ final class FakeGateway implements Gateway {
 
     @Override
     public Webhooks webhooks() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Tokens tokens() {
         throw new UnsupportedOperationException();
     }
 

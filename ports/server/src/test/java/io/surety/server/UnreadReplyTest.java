@@ -11,6 +11,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.platform.HeapBudget;
 import io.surety.server.access.Access;
+import io.surety.server.access.Gatekeeper;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
 import io.surety.server.http.Parsers;
@@ -44,7 +45,11 @@ class UnreadReplyTest {
                 new Parsers(Runnable::run, Runnable::run),
                 Runnable::run,
                 Receivers.NONE);
-        new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Access.OPEN, budget)
+        new HttpPort(
+                        endpoints,
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        new Gatekeeper(Access.OPEN, gateway),
+                        budget)
                 .serve(channel.pipeline());
         channel.writeInbound(Unpooled.copiedBuffer("GET " + path + " HTTP/1.1\r\n\r\n", UTF_8));
     }

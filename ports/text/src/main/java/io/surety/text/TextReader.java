@@ -5,6 +5,7 @@ import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 
 /** Reads readings from text, a chunk at a time. The caller closes the input. */
 public interface TextReader {
@@ -30,4 +31,20 @@ public interface TextReader {
 
     /** The whole rows that {@link #read} has yet to return. Its input may call this, and so may its caller once it has failed. */
     Chunk takeFinished();
+
+    /** The same, with a change to each chunk that keeps its number of rows. */
+    default TextReader mapped(UnaryOperator<Chunk> change) {
+        TextReader source = this;
+        return new TextReader() {
+            @Override
+            public Chunk read(int maxRows) throws IOException {
+                return change.apply(source.read(maxRows));
+            }
+
+            @Override
+            public Chunk takeFinished() {
+                return change.apply(source.takeFinished());
+            }
+        };
+    }
 }

@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
             TrainCommand.class,
             SurviveCommand.class,
             UpgradeCommand.class,
+            TokenCommand.class,
             DrainCommand.class,
             RemoveCommand.class,
             BackupCommand.class,

@@ -125,7 +125,7 @@ final class NodeCommand implements Callable<Integer> {
         stop.complete(() -> leave(node, platform));
         Access access = secrets == null ? Access.OPEN : secrets.clients();
         Server server = Server.start(node, access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());
-        PostgresPort.open(server, node, access, ports.postgres());
+        PostgresPort.open(server, ports.postgres());
         new Senders(node, receivers()).start();
         WarmUp.inBackground(new SpareTime(node, server::isCrowded, platform.cpu())::await);
         SelfTraining.inBackground(platform.cpu());

@@ -112,7 +112,9 @@ final class ResultPrinter {
         Stream.of("gap", "doubts")
                 .filter(quality::has)
                 .forEach(field -> parts.add(field + "=" + labelText(field, quality.path(field))));
-        parts.add("slide_readings=" + text(result.path("slide_readings")));
+        if (result.has("slide_readings")) {
+            parts.add("slide_readings=" + text(result.path("slide_readings")));
+        }
         result.path("globals")
                 .forEachEntry((name, value) -> parts.add(name + "=" + (value.isNull() ? "null" : text(value))));
         return String.join("  ", parts);

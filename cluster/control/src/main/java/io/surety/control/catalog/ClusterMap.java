@@ -1,9 +1,11 @@
 package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.api.ClusterStatus;
+import io.surety.api.IssuedToken;
 import io.surety.api.NodeAddress;
 import io.surety.api.Redundancy;
 import io.surety.api.Release;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param resumptions oldest first
  * @param pushedBack by stream id, why it takes no readings for now
  * @param decisions the controller's most recent, oldest first
+ * @param tokens oldest first
  * @param level see {@link Release}
  */
 public record ClusterMap(
@@ -61,6 +64,7 @@ public record ClusterMap(
         @JsonAlias("eras") List<Resumption> resumptions,
         List<ClusterStatus.Decision> decisions,
         Backups backups,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<IssuedToken> tokens,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int level) {
     private static final int NODES_TO_SPARE_CONTROL = 128;
 
@@ -75,6 +79,7 @@ public record ClusterMap(
         resumptions = Objects.requireNonNullElse(resumptions, List.of());
         pushedBack = Objects.requireNonNullElseGet(pushedBack, TreeMap::new);
         backups = Objects.requireNonNullElse(backups, Backups.NONE);
+        tokens = Objects.requireNonNullElse(tokens, List.of());
         level = Math.max(level, Release.FIRST_LEVEL);
     }
 

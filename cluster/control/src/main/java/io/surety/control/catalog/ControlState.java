@@ -100,6 +100,7 @@ public record ControlState(
                 List.of(),
                 List.of(),
                 Backups.NONE,
+                List.of(),
                 Release.FIRST_LEVEL);
         return new ControlState(
                 0, map, new TreeMap<>(), new TreeMap<>(), Attendance.FULL, new TreeMap<>(), new TreeMap<>(), List.of());

@@ -1,6 +1,7 @@
 package io.surety.control.catalog;
 
 import io.surety.api.ClusterStatus;
+import io.surety.api.IssuedToken;
 import io.surety.api.NodeAddress;
 import io.surety.api.Redundancy;
 import io.surety.dataflow.feed.FeedId;
@@ -58,6 +59,7 @@ public final class Draft {
     private CatalogHistory history;
     private @Nullable KeptEntry kept;
     private List<SideGroup> sessions;
+    private List<IssuedToken> tokens;
     private int level;
     private long lastId;
     private long version;
@@ -90,6 +92,7 @@ public final class Draft {
         history = map.history();
         kept = map.kept();
         sessions = map.sessions();
+        tokens = map.tokens();
         level = map.level();
         lastId = map.lastId();
         version = base.version() + 1;
@@ -223,6 +226,11 @@ public final class Draft {
 
     public Optional<WebhookEntry> webhook(String name) {
         return Optional.ofNullable(webhooks.get(name));
+    }
+
+    public void putTokens(List<IssuedToken> all) {
+        tokens = all;
+        catalogChanged();
     }
 
     public void put(KeptEntry entry) {
@@ -487,6 +495,7 @@ public final class Draft {
                 List.copyOf(resumptions),
                 List.copyOf(decisions),
                 backups,
+                tokens,
                 level);
     }
 }

@@ -9,6 +9,7 @@ import io.surety.control.ControlSnapshot;
 import io.surety.control.HeldSlides;
 import io.surety.control.QueryCalls;
 import io.surety.control.SenderCalls;
+import io.surety.control.TokenCalls;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.CleanStart;
 import io.surety.control.catalog.ControlState;
@@ -19,6 +20,7 @@ import io.surety.control.catalog.edits.Partitioning;
 import io.surety.control.catalog.edits.WebhookEdits;
 import io.surety.control.catalog.placement.SideGroups;
 import io.surety.control.catalog.recovery.CarriedMap;
+import io.surety.control.catalog.requests.TokenEdits;
 import io.surety.control.catalog.requests.UserEdits;
 import io.surety.control.history.History;
 import io.surety.control.lineage.JoinCalls;
@@ -230,6 +232,14 @@ public final class ControlReplica {
                 ControlCalls.DELETE_WEBHOOK,
                 order -> controller()
                         .once(order.request(), draft -> UserEdits.deleteWebhook(draft, order.name(), order.request())));
+        office.serve(
+                TokenCalls.ISSUE,
+                issue -> controller()
+                        .once(issue.request(), draft -> TokenEdits.issue(draft, issue.order(), issue.request())));
+        office.serve(
+                TokenCalls.REVOKE,
+                order -> controller()
+                        .once(order.request(), draft -> TokenEdits.revoke(draft, order.name(), order.request())));
         office.serve(
                 ControlCalls.CONFIRM_TABLE,
                 order -> controller()

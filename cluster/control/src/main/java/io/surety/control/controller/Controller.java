@@ -16,6 +16,7 @@ import io.surety.control.catalog.edits.RetainCuts;
 import io.surety.control.catalog.requests.NodeEdits;
 import io.surety.control.catalog.requests.Queries;
 import io.surety.control.catalog.requests.Request;
+import io.surety.control.catalog.requests.TokenEdits;
 import io.surety.control.catalog.requests.UserEdits;
 import io.surety.control.lineage.Doorkeeper;
 import io.surety.control.lineage.JoinCalls;
@@ -347,6 +348,7 @@ public final class Controller {
             draft.resume(links.peers().generation().value(), false);
             if (replica.returnIsDeclared()) {
                 SideGroup.note(draft, SideGroup.Setback.DECLARED_RETURN, _ -> true);
+                TokenEdits.revokeAll(draft);
             }
         }
         return draft;

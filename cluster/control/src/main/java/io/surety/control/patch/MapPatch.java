@@ -1,6 +1,7 @@
 package io.surety.control.patch;
 
 import io.surety.api.ClusterStatus;
+import io.surety.api.IssuedToken;
 import io.surety.api.NodeAddress;
 import io.surety.control.catalog.CatalogHistory;
 import io.surety.control.catalog.ClusterMap;
@@ -34,7 +35,8 @@ public record MapPatch(
         ListPatch<TaskEntry> tasks,
         ListPatch<VertexEntry> vertices,
         ListPatch<CatalogHistory.Receipt> receipts,
-        ListPatch<ClusterStatus.Decision> decisions) {
+        ListPatch<ClusterStatus.Decision> decisions,
+        ListPatch<IssuedToken> tokens) {
 
     /** A map's long lists. */
     private record Lists(
@@ -44,9 +46,10 @@ public record MapPatch(
             List<TaskEntry> tasks,
             List<VertexEntry> vertices,
             List<CatalogHistory.Receipt> receipts,
-            List<ClusterStatus.Decision> decisions) {
+            List<ClusterStatus.Decision> decisions,
+            List<IssuedToken> tokens) {
         static final Lists NONE =
-                new Lists(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+                new Lists(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
         ClusterMap putInto(ClusterMap map) {
             CatalogHistory history = map.history();
@@ -77,6 +80,7 @@ public record MapPatch(
                     map.resumptions(),
                     decisions,
                     map.backups(),
+                    tokens,
                     map.level());
         }
     }
@@ -92,7 +96,8 @@ public record MapPatch(
                 ListPatch.between(before.tasks(), after.tasks()),
                 ListPatch.between(before.vertices(), after.vertices()),
                 ListPatch.between(before.history().receipts(), after.history().receipts()),
-                ListPatch.between(before.decisions(), after.decisions()));
+                ListPatch.between(before.decisions(), after.decisions()),
+                ListPatch.between(before.tokens(), after.tokens()));
     }
 
     ClusterMap applyTo(ClusterMap before) {
@@ -109,7 +114,8 @@ public record MapPatch(
                         tasks.applyTo(before.tasks()),
                         vertices.applyTo(before.vertices()),
                         receipts.applyTo(before.history().receipts()),
-                        decisions.applyTo(before.decisions()))
+                        decisions.applyTo(before.decisions()),
+                        tokens.applyTo(before.tokens()))
                 .putInto(rest);
     }
 

@@ -3,6 +3,7 @@ package io.surety.cluster.gateway;
 import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
+import io.surety.api.IssuedToken;
 import io.surety.api.NodeAddress;
 import io.surety.api.RecordReport;
 import io.surety.api.Redundancy;
@@ -10,12 +11,14 @@ import io.surety.api.ResultQuery;
 import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
+import io.surety.api.Tokens;
 import io.surety.api.Waited;
 import io.surety.cluster.past.OneOffQueries;
 import io.surety.cluster.past.PastReads;
 import io.surety.cluster.results.Subscriptions;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
+import io.surety.control.TokenCalls;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.PartitionEntry;
@@ -148,6 +151,20 @@ public final class ClientRequests {
     public CompletableFuture<ControlState> survive(Redundancy redundancy, Ticket ticket) {
         ControlCalls.Survive order = new ControlCalls.Survive(redundancy, new Request(ticket));
         return Async.then(loop, control.ask(ControlCalls.SURVIVE, order, ControlView.PATIENCE_MS), announcer::announce);
+    }
+
+    CompletableFuture<List<IssuedToken>> liveTokens() {
+        return Async.map(loop, control.refresh(), state -> {
+            long nowMs = links.clock().nowMs();
+            return state.map().tokens().stream()
+                    .filter(token -> !token.hasExpiredAt(nowMs))
+                    .toList();
+        });
+    }
+
+    CompletableFuture<ControlState> issueToken(Tokens.Order order, Ticket ticket) {
+        TokenCalls.Issue issue = new TokenCalls.Issue(order, new Request(ticket));
+        return Async.then(loop, control.ask(TokenCalls.ISSUE, issue, ControlView.PATIENCE_MS), announcer::announce);
     }
 
     public CompletableFuture<Applied> deleteTask(String name, Ticket ticket) {

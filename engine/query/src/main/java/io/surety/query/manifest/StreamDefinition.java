@@ -96,6 +96,11 @@ public record StreamDefinition(
                 name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, newOutage, retainMs, derivation);
     }
 
+    public StreamDefinition withoutMappings() {
+        return new StreamDefinition(
+                name, schema, wallClock, maxRate, fixedRanges, partitions, List.of(), outage, retainMs, derivation);
+    }
+
     public StreamDefinition retaining(long newRetainMs) {
         return new StreamDefinition(
                 name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, outage, newRetainMs, derivation);

@@ -6,9 +6,13 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.query.graph.Source;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.QueryPlan;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +75,20 @@ public record TaskDefinition(
                 .collect(Collectors.toSet());
     }
 
+    /** The users' streams, tables and tasks that it reads itself, without what those tasks read. */
+    public Set<String> inputs() {
+        Upstream steps = Upstream.of(List.of(this));
+        Set<String> seen = new TreeSet<>();
+        for (Deque<String> left = new ArrayDeque<>(List.of(stream)); !left.isEmpty(); ) {
+            String next = left.remove();
+            if (seen.add(next) && Upstream.isInner(next)) {
+                left.addAll(steps.inputsOf(next));
+            }
+        }
+        seen.removeIf(Upstream::isInner);
+        return seen;
+    }
+
     public TaskDefinition withTerms(Contract newContract, long newRetainMs) {
         return new TaskDefinition(name, sql, newContract, newRetainMs, stream, plan, upstream, null, revision, alert);
     }
@@ -81,6 +99,11 @@ public record TaskDefinition(
 
     public TaskDefinition withRevision(int number) {
         return new TaskDefinition(name, sql, contract, retainMs, stream, plan, upstream, from, number, alert);
+    }
+
+    /** And without the conditions of any alert. */
+    public TaskDefinition withoutSql() {
+        return new TaskDefinition(name, "", contract, retainMs, stream, plan, upstream, from, revision, null);
     }
 
     public TaskDefinition named(String other) {

@@ -8,7 +8,9 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * The inner vertices, derived streams and tasks that a task's readings come through. They exist while some task lists
@@ -34,6 +36,24 @@ public record Upstream(List<Vertex> vertices, List<StreamDefinition> streams, Li
                     .forEach(left::add);
         }
         return new Upstream(List.copyOf(vertices.values()), List.copyOf(streams.values()), List.copyOf(tasks.values()));
+    }
+
+    /** The names of what one of them reads. Throws if it has no such step. */
+    List<String> inputsOf(String step) {
+        return Stream.of(
+                        vertices.stream()
+                                .filter(vertex -> vertex.name().equals(step))
+                                .map(vertex -> vertex.inputs().stream()
+                                        .map(edge -> edge.from().name())
+                                        .toList()),
+                        streams.stream()
+                                .filter(stream -> stream.name().equals(step))
+                                .map(stream -> List.of(Objects.requireNonNull(stream.derivation())
+                                        .vertex())),
+                        tasks.stream().filter(task -> task.name().equals(step)).map(task -> List.of(task.stream())))
+                .flatMap(found -> found)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** A name that only equal content has, so that tasks which need the same thing share it. */

@@ -14,13 +14,14 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.apache.commons.io.IOUtils;
 
 /**
- * A {@link ResultSource} in another process of the same build. Each call has a connection of its own. Its reply is
- * pieces with their lengths, where a length of -1 announces a failure.
+ * A {@link ResultSource} in another process of the same build. Each call has a connection of its own, and begins with
+ * the pass by which the node knows whose session it is for. Its reply is pieces with their lengths, where a length of -1 announces a failure.
  */
-public record RemoteResults(Path socket) implements ResultSource {
+public record RemoteResults(Path socket, long pass) implements ResultSource {
     private static final int FAILED = -1;
 
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -35,10 +36,12 @@ public record RemoteResults(Path socket) implements ResultSource {
     record Read(Task task, Slice slice) implements Call {}
 
     /** The other end. */
-    public static void serve(ServerSocketChannel socket, ResultSource source) {
+    public static void serve(ServerSocketChannel socket, LongFunction<ResultSource> sources) {
         Acceptor.start("postgres-results", socket, (in, out) -> {
             try {
-                answer(Json.MAPPER.readValue(receive(in), Call.class), source, in, out);
+                long pass = in.readLong();
+                Call call = Json.MAPPER.readValue(receive(in), Call.class);
+                answer(call, sources.apply(pass), in, out);
             } catch (SqlFailure failure) {
                 out.writeInt(FAILED);
                 out.writeUTF(failure.state().name());
@@ -115,7 +118,9 @@ public record RemoteResults(Path socket) implements ResultSource {
     private Lines open(Call call) {
         try {
             SocketChannel connection = SocketChannel.open(UnixDomainSocketAddress.of(socket));
-            send(Acceptor.output(connection), Json.MAPPER.writeValueAsBytes(call));
+            DataOutputStream out = Acceptor.output(connection);
+            out.writeLong(pass);
+            send(out, Json.MAPPER.writeValueAsBytes(call));
             return new Reply(Acceptor.input(connection));
         } catch (IOException e) {
             throw lost(e);

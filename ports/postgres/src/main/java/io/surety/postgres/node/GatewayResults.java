@@ -24,12 +24,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Reads results as any subscriber does, and so under the same limits. */
-record GatewayResults(Gateway gateway) implements ResultSource {
+record GatewayResults(Gateway gateway, Predicate<List<String>> mayAskFor) implements ResultSource {
     private static final long PATIENCE_SECONDS = 30;
 
     @Override
@@ -92,6 +93,18 @@ record GatewayResults(Gateway gateway) implements ResultSource {
 
     @Override
     public Lines read(Task task, Slice slice) {
+        if (!mayAskFor.test(slice.key())) {
+            // As if the table had only the token's own rows, which is what any other filter finds.
+            return new Lines() {
+                @Override
+                public byte[] next() {
+                    return new byte[0];
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
         if (task.kind() != SqlTable.Kind.TASK) {
             return new SavedRows(gateway, task, slice);
         }
@@ -171,6 +184,7 @@ record GatewayResults(Gateway gateway) implements ResultSource {
         } catch (SuretyException failure) {
             SqlState state = switch (failure.code()) {
                 case NOT_FOUND -> SqlState.NO_TABLE;
+                case UNAUTHORIZED, FORBIDDEN -> SqlState.FORBIDDEN;
                 case CONFLICT -> SqlState.STILL_OPEN;
                 case GONE -> SqlState.GONE;
                 case QUERY_FAILED, BAD_REQUEST -> SqlState.BAD_DATA;

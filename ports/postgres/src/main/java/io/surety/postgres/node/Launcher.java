@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,18 +30,18 @@ final class Launcher {
     private static final String CONFINE =
             "{ echo 1000 >/proc/self/oom_score_adj; ulimit -c 0; ulimit -d 2097152; } 2>/dev/null; exec nice -n 19 \"$@\"";
 
-    private final ResultSource source;
+    private final LongFunction<ResultSource> sources;
     private final String shell;
     private volatile @Nullable CompletableFuture<Path> running;
 
-    Launcher(ResultSource source) {
-        this(source, CONFINE);
+    Launcher(LongFunction<ResultSource> sources) {
+        this(sources, CONFINE);
     }
 
     /** {@code shell} is a script that runs its arguments. */
-    Launcher(ResultSource source, String shell) {
+    Launcher(LongFunction<ResultSource> sources, String shell) {
         this.shell = shell;
-        this.source = source;
+        this.sources = sources;
     }
 
     boolean isRunning() {
@@ -72,7 +73,7 @@ final class Launcher {
         // Only this user can enter it, which is what guards the sockets.
         Path directory = Files.createTempDirectory("surety-sql");
         try (ServerSocketChannel results = Acceptor.bind(directory.resolve(QueryProcess.RESULTS))) {
-            RemoteResults.serve(results, source);
+            RemoteResults.serve(results, sources);
             ProcessBuilder builder = new ProcessBuilder(command(directory)).redirectErrorStream(true);
             builder.environment().keySet().retainAll(Set.of("PATH", "LANG", "LC_ALL"));
             Process process = builder.start();

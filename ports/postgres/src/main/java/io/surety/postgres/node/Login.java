@@ -16,6 +16,9 @@ import io.surety.postgres.wire.SqlFailure;
 import io.surety.postgres.wire.SqlState;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.Access;
+import io.surety.server.access.Caller;
+import io.surety.server.access.Gatekeeper;
+import io.surety.server.access.Reach;
 import io.surety.server.access.Role;
 import io.surety.server.request.Failures;
 import java.net.UnixDomainSocketAddress;
@@ -31,7 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class Login extends ByteToMessageDecoder {
     private static final long PATIENCE_SECONDS = 60;
 
+    private final Gatekeeper keeper;
     private final Access access;
+    private final Passes passes;
     private final Launcher launcher;
     private @Nullable Future<?> deadline;
     /** Kept for the query process, while the password is awaited. */
@@ -41,8 +46,10 @@ final class Login extends ByteToMessageDecoder {
     private boolean encrypted;
     private boolean over;
 
-    Login(Access access, Launcher launcher) {
-        this.access = access;
+    Login(Gatekeeper keeper, Passes passes, Launcher launcher) {
+        this.keeper = keeper;
+        this.access = keeper.access();
+        this.passes = passes;
         this.launcher = launcher;
     }
 
@@ -78,15 +85,14 @@ final class Login extends ByteToMessageDecoder {
             in.readBytes(message);
             Incoming body = new Incoming(Arrays.copyOfRange(message, headBytes, bytes));
             if (startup != null) {
-                requireReader(message[0] == 'p' ? body.text() : "");
-                join(context, startup);
+                join(context, admit(context.channel(), message[0] == 'p' ? body.text() : ""), startup);
                 return;
             }
             switch (Opening.of(body)) {
                 case Opening.Encrypt(boolean tls) -> encrypt(context, tls, in.isReadable());
                 case Opening.Startup _ -> start(context, message);
                 // Its key is its proof. Most clients send it in clear.
-                case Opening.Cancel _ when launcher.isRunning() -> join(context, message);
+                case Opening.Cancel _ when launcher.isRunning() -> join(context, Passes.NONE, message);
                 case Opening.Cancel _ -> end(context, new byte[0]);
             }
         } catch (SqlFailure failure) {
@@ -104,7 +110,7 @@ final class Login extends ByteToMessageDecoder {
             return;
         }
         send(context, new byte[] {'S'});
-        Login inside = new Login(access, launcher);
+        Login inside = new Login(keeper, passes, launcher);
         inside.encrypted = true;
         access.secure(context.channel());
         context.pipeline().addLast(inside).remove(this);
@@ -112,7 +118,7 @@ final class Login extends ByteToMessageDecoder {
 
     private void start(ChannelHandlerContext context, byte[] message) {
         if (!access.secured()) {
-            join(context, message);
+            join(context, admit(context.channel(), ""), message);
         } else if (encrypted) {
             startup = message;
             send(context, new Outgoing('R').int32(3).toBytes());
@@ -121,15 +127,22 @@ final class Login extends ByteToMessageDecoder {
         }
     }
 
-    private void requireReader(String token) {
+    /** Returns the session's pass. A session is closed with no last words, since they could land inside an answer. */
+    private long admit(Channel client, String token) {
         try {
-            access.roleOf(token).require(Set.of(Role.READ));
+            Caller caller = keeper.admit(token);
+            caller.require(Set.of(Role.READ), Reach.READ_SOME, "");
+            if (!caller.isConfirmed()) {
+                throw SuretyException.unavailable("this node cannot tell just now whether the token stands; try again");
+            }
+            var _ = keeper.watch(caller, client, _ -> client.close().isDone());
+            return passes.issue(caller, client);
         } catch (SuretyException refused) {
-            throw SqlState.BAD_PASSWORD.because(refused.detail());
+            throw (refused.code().retryable() ? SqlState.UNAVAILABLE : SqlState.BAD_PASSWORD).because(refused.detail());
         }
     }
 
-    private void join(ChannelHandlerContext context, byte[] opening) {
+    private void join(ChannelHandlerContext context, long pass, byte[] opening) {
         Channel client = stopReading(context);
         Runnable fail = () -> end(
                 context,
@@ -151,7 +164,8 @@ final class Login extends ByteToMessageDecoder {
                             connecting.addListener(done -> {
                                 Channel process = connecting.channel();
                                 if (done.isSuccess() && client.isActive()) {
-                                    var _ = process.writeAndFlush(Unpooled.wrappedBuffer(opening));
+                                    var _ = process.writeAndFlush(
+                                            Unpooled.buffer().writeLong(pass).writeBytes(opening));
                                     client.pipeline()
                                             .addLast(new Relay(process))
                                             .remove(this);

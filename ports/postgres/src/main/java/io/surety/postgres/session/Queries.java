@@ -2,6 +2,7 @@ package io.surety.postgres.session;
 
 import io.surety.postgres.engine.Database;
 import io.surety.postgres.engine.Reading;
+import io.surety.postgres.link.ResultSource;
 import io.surety.postgres.wire.SqlFailure;
 import io.surety.postgres.wire.SqlState;
 import java.sql.SQLException;
@@ -19,6 +20,7 @@ final class Queries {
     private static final int STUCK_LOOKS = 600;
 
     private final Sessions shared;
+    private final ResultSource source;
     private final Settings settings;
     private volatile @Nullable Reading current;
 
@@ -26,13 +28,14 @@ final class Queries {
         T in(Database database, Reading reading) throws SQLException;
     }
 
-    Queries(Sessions shared, Settings settings) {
+    Queries(Sessions shared, ResultSource source, Settings settings) {
+        this.source = source;
         this.shared = shared;
         this.settings = settings;
     }
 
     <T> T run(Work<T> work) {
-        try (Reading reading = new Reading(shared.source);
+        try (Reading reading = new Reading(source);
                 Watch watch = new Watch(reading)) {
             current = reading;
             while (!shared.turns.tryAcquire(LOOK_MS, TimeUnit.MILLISECONDS)) {

@@ -28,10 +28,12 @@ public final class QueryProcess {
             new Database().close();
             // DuckDB's library is loaded, and its copy would stay if this process and the node were killed together.
             FileUtils.listFiles(directory.toFile(), new String[] {"so"}, false).forEach(FileUtils::deleteQuietly);
-            new Sessions(
-                            new RemoteResults(directory.resolve(RESULTS)),
-                            () -> giveUp("a query did not stop when told to"))
-                    .serve(Acceptor.bind(directory.resolve(SESSIONS)));
+            Sessions sessions = new Sessions(() -> giveUp("a query did not stop when told to"));
+            // The node puts a session's pass before anything that its client says.
+            Acceptor.start(
+                    "postgres-session",
+                    Acceptor.bind(directory.resolve(SESSIONS)),
+                    (in, out) -> sessions.talk(new RemoteResults(directory.resolve(RESULTS), in.readLong()), in, out));
             Thread.ofPlatform().name("postgres-sockets").daemon().start(() -> watch(directory));
             System.out.println(READY);
             // The pipe closes however the node ends.

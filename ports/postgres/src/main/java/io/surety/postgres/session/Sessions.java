@@ -1,6 +1,5 @@
 package io.surety.postgres.session;
 
-import io.surety.postgres.link.Acceptor;
 import io.surety.postgres.link.ResultSource;
 import io.surety.postgres.wire.Opening;
 import io.surety.postgres.wire.Outgoing;
@@ -9,7 +8,6 @@ import io.surety.postgres.wire.SqlState;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.ServerSocketChannel;
 import java.security.SecureRandom;
 import java.util.Deque;
 import java.util.List;
@@ -28,7 +26,6 @@ public final class Sessions {
     static final int MAX_QUERIES = 2;
     static final int HELD_MIB = 192;
 
-    final ResultSource source;
     final Runnable onStuck;
     final Semaphore turns = new Semaphore(MAX_QUERIES, true);
     /** One for each turn that is free. */
@@ -45,22 +42,17 @@ public final class Sessions {
     private final SecureRandom random = new SecureRandom();
 
     /** {@code onStuck} is run if a query goes on long after it was stopped. */
-    public Sessions(ResultSource source, Runnable onStuck) {
-        this.source = source;
+    public Sessions(Runnable onStuck) {
         this.onStuck = onStuck;
     }
 
-    public void serve(ServerSocketChannel socket) {
-        Acceptor.start("postgres-session", socket, this::talk);
-    }
-
-    /** Serves one connection to its end. */
-    public void talk(DataInputStream in, OutputStream out) throws IOException {
+    /** Serves one connection to its end, from all that its client may read. */
+    public void talk(ResultSource source, DataInputStream in, OutputStream out) throws IOException {
         try {
             switch (Opening.read(in)) {
                 case Opening.Cancel(long key) ->
                     Optional.ofNullable(byKey.get(key)).ifPresent(Queries::cancel);
-                case Opening.Startup startup -> run(startup, in, out);
+                case Opening.Startup startup -> run(source, startup, in, out);
                 case Opening.Encrypt _ -> throw SqlState.PROTOCOL_VIOLATION.because("encryption is the node's job");
             }
         } catch (SqlFailure failure) {
@@ -68,13 +60,14 @@ public final class Sessions {
         }
     }
 
-    private void run(Opening.Startup startup, DataInputStream in, OutputStream out) throws IOException {
+    private void run(ResultSource source, Opening.Startup startup, DataInputStream in, OutputStream out)
+            throws IOException {
         Settings settings = new Settings(startup.parameters());
         if (!places.tryAcquire()) {
             throw SqlState.TOO_MANY_CONNECTIONS.because("this node has " + MAX_SESSIONS + " sessions; use another");
         }
         long key = random.nextLong() >>> 1;
-        Queries queries = new Queries(this, settings);
+        Queries queries = new Queries(this, source, settings);
         try (Session session = new Session(queries, settings, bytes, out)) {
             byKey.put(key, queries);
             List<String> extensions = startup.parameters().keySet().stream()

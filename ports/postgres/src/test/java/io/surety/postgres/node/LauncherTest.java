@@ -13,7 +13,7 @@ class LauncherTest {
     @Test
     @Timeout(600)
     void aProcessThatLostItsSocketsIsReplaced(@TempDir Path dir) throws Exception {
-        Launcher launcher = new Launcher(new RemoteResults(dir.resolve("unused")), "exec \"$@\"");
+        Launcher launcher = new Launcher(pass -> new RemoteResults(dir.resolve("unused"), pass), "exec \"$@\"");
         for (int round = 0; round < 2; round++) {
             Path socket = launcher.socket().get();
             assertThat(socket).exists();

@@ -69,6 +69,11 @@ public final class Access {
         return role;
     }
 
+    /** Whether the holder's token is in the secrets, or needs not be. */
+    boolean has(String holder) {
+        return tls == null || rolesByHash.containsKey(holder);
+    }
+
     /** Tells the holders of different tokens apart. With no tokens, everyone is the same. */
     public String holderOf(String token) {
         return tls == null ? "" : hash(token);

@@ -16,7 +16,9 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.wire.Frame;
 import io.surety.protocol.wire.Message;
-import io.surety.server.access.Access;
+import io.surety.server.access.Caller;
+import io.surety.server.access.Gatekeeper;
+import io.surety.server.access.Reach;
 import io.surety.server.access.Role;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
@@ -25,6 +27,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +41,10 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
     private static final long UNASKED_PONG_NS = Duration.ofMillis(40).toNanos();
 
+    private static final long LAST_REPLIES_MS = 500;
+
     private final Gateway gateway;
-    private final Access access;
+    private final Gatekeeper keeper;
     private final MemoryBudget budget;
     private int lengthBytesRead;
     private int length;
@@ -52,20 +57,41 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     /** Why requests are refused, until a good token is shown. A stranger holds no memory from the budget. */
     private @Nullable SuretyException refusal;
 
-    public BinaryConnection(Gateway gateway, Access access, MemoryBudget budget) {
+    private String token = "";
+
+    /** The node as the token may use it. */
+    private @Nullable Gateway permitted;
+
+    private Runnable unwatch = () -> {};
+
+    public BinaryConnection(Gateway gateway, Gatekeeper keeper, MemoryBudget budget) {
         this.gateway = gateway;
-        this.access = access;
+        this.keeper = keeper;
         this.budget = budget;
-        admit("");
     }
 
-    private void admit(String token) {
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        admit(context);
+    }
+
+    private void admit(ChannelHandlerContext context) {
         try {
-            access.roleOf(token).require(Set.of(Role.INGEST));
+            Caller caller = keeper.admit(token);
+            caller.require(Set.of(Role.INGEST), Reach.SEND_SOME, "");
+            permitted = caller.gateway();
             refusal = null;
+            unwatch.run();
+            unwatch = keeper.watch(caller, context.channel(), lapse -> dismiss(context, lapse));
         } catch (SuretyException e) {
             refusal = e;
         }
+    }
+
+    /** Batches that are under way get a moment for their verdicts. */
+    private void dismiss(ChannelHandlerContext context, SuretyException lapse) {
+        refusal = lapse;
+        var _ = context.executor().schedule(() -> context.close().isDone(), LAST_REPLIES_MS, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -93,6 +119,10 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
                 return;
             }
             long bytes = (long) Frame.checkLength(length) + REQUEST_OVERHEAD_BYTES;
+            if (refusal != null && refusal.code().retryable()) {
+                // This node could not tell whether the token stood.
+                admit(context);
+            }
             lease = budget.lease();
             if (refusal != null || !lease.tryTake(bytes)) {
                 lease = null;
@@ -119,8 +149,9 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
         MemoryBudget.Lease held = lease;
         OptionalLong stream = Frame.readIngestedStream(frame);
         if (held == null) {
-            if (frame.length == length && Frame.decode(frame).message() instanceof Message.Hello(String token)) {
-                admit(token);
+            if (frame.length == length && Frame.decode(frame).message() instanceof Message.Hello(String shown)) {
+                token = shown;
+                admit(context);
             }
             long requestId = Frame.readRequestId(new ByteReader(frame));
             reply(
@@ -133,7 +164,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
         }
         Frame request = Frame.decode(frame);
         long requestId = request.requestId();
-        var _ = Failures.attempt(() -> answer(request.message()))
+        var _ = Failures.attempt(() -> answer(Objects.requireNonNull(permitted), request.message()))
                 .whenCompleteAsync(
                         (answer, thrown) -> {
                             held.release();
@@ -145,14 +176,14 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
                         context.executor());
     }
 
-    private CompletableFuture<Message> answer(Message request) {
+    private CompletableFuture<Message> answer(Gateway node, Message request) {
         return switch (request) {
             case Message.Ping _, Message.Hello _ -> CompletableFuture.completedFuture(new Message.Pong());
             case Message.FindRoute find ->
-                gateway.route(find.stream()).thenCompose(route -> withClock(route, find.latestClock()));
-            case Message.Ingest ingest -> ingest(ingest);
+                node.route(find.stream()).thenCompose(route -> withClock(route, find.latestClock()));
+            case Message.Ingest ingest -> ingest(node, ingest);
             case Message.Waiting waiting ->
-                gateway.senderWaits(
+                node.senderWaits(
                                 ScopedId.resolve(gateway.clusterId(), waiting.streamId()),
                                 waiting.partition(),
                                 waiting.slides(),
@@ -163,13 +194,13 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     /** The only way by which ids reach a sender, or come from one. An id can name any key of its partition. */
-    private CompletableFuture<Message> ingest(Message.Ingest ingest) {
+    private CompletableFuture<Message> ingest(Gateway node, Message.Ingest ingest) {
         long streamId = ScopedId.resolve(gateway.clusterId(), ingest.streamId());
         Waited waited = new Waited.OnTheWay(ingest.since(), ingest.whole(), ingest.holdUp());
         return ingest.learnsIds()
-                ? gateway.ingestAndTeach(streamId, ingest.partition(), ingest.batch(), waited)
+                ? node.ingestAndTeach(streamId, ingest.partition(), ingest.batch(), waited)
                         .thenApply(taught -> new Message.Judged(taught.verdicts(), taught.ids()))
-                : gateway.ingest(streamId, ingest.partition(), ingest.batch(), waited)
+                : node.ingest(streamId, ingest.partition(), ingest.batch(), waited)
                         .thenApply(Message.Judged::new);
     }
 

@@ -13,6 +13,7 @@ import io.surety.api.Gateway;
 import io.surety.api.ResultQuery;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.SuretyException;
+import io.surety.server.access.Reach;
 import io.surety.server.access.Role;
 import io.surety.server.request.Crowds;
 import io.surety.server.request.Failures;
@@ -31,18 +32,20 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The table of HTTP calls. */
+/** The table of HTTP calls. An issued token may make only those that name a {@link Reach}. */
 public final class Endpoints {
     private static final long MAX_DOCUMENT_BYTES = 4 << 20;
     private static final long MAX_READINGS_BYTES = 64 << 20;
     /** Further than any clock goes, and small enough to be added up and turned into milliseconds. */
     private static final long MAX_SECONDS = 1_000_000_000_000_000L;
 
+    private static final String NAME = "([^/]+)";
     private static final Pattern TASK_ID = Pattern.compile("\\p{XDigit}{1,16}");
     private static final Pattern READINGS_PATH = path("/v1/streams/NAME/readings");
     private static final Pattern SENDER_PATH = path("/v1/streams/NAME/senders/NAME");
@@ -68,62 +71,88 @@ public final class Endpoints {
         ManifestCalls manifests = new ManifestCalls(gateway, compiler, receivers);
         ControlCalls control = new ControlCalls(gateway);
         MetricsCall metrics = new MetricsCall(gateway, registry, compiler);
-        RecordCall record = new RecordCall(gateway, compiler);
-        TopCall top = new TopCall(gateway, compiler);
         HealthCall health = new HealthCall(gateway);
         RefusedCalls refused = new RefusedCalls(gateway, compiler);
-        SenderCalls senders = new SenderCalls(gateway);
-        PastCall past = new PastCall(gateway);
+        TokenCalls tokens = new TokenCalls(gateway, compiler);
         table = List.of(
                 new Endpoint(
                         POST,
                         READINGS_PATH,
                         Set.of(Role.INGEST),
+                        Reach.SEND_NAME,
                         ReadingsCall.PARAMETERS,
                         MAX_READINGS_BYTES,
                         readings::post),
                 endpoint(
-                        GET,
-                        "/v1/tasks/NAME/results",
-                        this::results,
-                        "from",
-                        "until",
-                        "rows",
-                        "limit",
-                        "step",
-                        "key",
-                        "share",
-                        "empty",
-                        "after_failure",
-                        "progress",
-                        "task_id"),
-                endpoint(GET, "/v1/streams/NAME/readings", past::readings, "from", "until", "key", "progress"),
-                endpoint(GET, "/v1/streams/NAME/rows", past::rows, "as_of", "key", "progress"),
+                                GET,
+                                "/v1/tasks/NAME/results",
+                                this::results,
+                                "from",
+                                "until",
+                                "rows",
+                                "limit",
+                                "step",
+                                "key",
+                                "share",
+                                "empty",
+                                "after_failure",
+                                "progress",
+                                "task_id")
+                        .alsoFor(Reach.READ_NAME),
+                endpoint(
+                                GET,
+                                "/v1/streams/NAME/readings",
+                                own(PastCall::new, PastCall::readings),
+                                "from",
+                                "until",
+                                "key",
+                                "progress")
+                        .alsoFor(Reach.READ_NAME),
+                endpoint(GET, "/v1/streams/NAME/rows", own(PastCall::new, PastCall::rows), "as_of", "key", "progress")
+                        .alsoFor(Reach.READ_NAME),
                 new Endpoint(
                         POST,
                         path("/v1/query"),
                         Set.of(Role.READ),
+                        Reach.QUERY,
                         List.of("progress"),
                         MAX_DOCUMENT_BYTES,
                         new QueryCall(gateway, compiler)::post),
                 endpoint(POST, "/v1/streams/NAME/clock", new ClockCall(gateway)::post),
-                new Endpoint(PUT, SENDER_PATH, Set.of(Role.INGEST), List.of(), MAX_DOCUMENT_BYTES, senders::put),
-                new Endpoint(DELETE, SENDER_PATH, Set.of(Role.INGEST), List.of(), MAX_DOCUMENT_BYTES, senders::delete),
+                ofSender(PUT, own(SenderCalls::new, SenderCalls::put)),
+                ofSender(DELETE, own(SenderCalls::new, SenderCalls::delete)),
                 // Senders need it too, to find the binary port.
                 new Endpoint(
                         GET,
                         path("/v1/status"),
                         Set.of(Role.values()),
+                        Reach.ANY,
                         List.of(),
                         MAX_DOCUMENT_BYTES,
-                        _ -> control.status()),
-                endpoint(GET, "/v1/time", _ -> CompletableFuture.completedFuture(time())),
+                        request -> new ControlCalls(request.gateway()).status()),
+                endpoint(GET, "/v1/time", _ -> CompletableFuture.completedFuture(time()))
+                        .alsoFor(Reach.ANY),
                 open("/health", _ -> health.get()),
                 open("/live", _ -> CompletableFuture.completedFuture(Reply.ok(Map.of("live", true)))),
-                endpoint(GET, "/v1/record", record::get, "from", "until"),
-                endpoint(GET, "/metrics", _ -> metrics.get()),
-                endpoint(GET, "/v1/tasks/NAME", new TaskCall(gateway)::get),
-                endpoint(GET, "/v1/tasks/NAME/top", top::get, "by", "order", "limit", "key"),
+                endpoint(
+                                GET,
+                                "/v1/record",
+                                own(node -> new RecordCall(node, compiler), RecordCall::get),
+                                "from",
+                                "until")
+                        .alsoFor(Reach.ANY),
+                endpoint(GET, "/metrics", metrics::get).alsoFor(Reach.ANY),
+                endpoint(GET, "/v1/tasks/NAME", own(TaskCall::new, TaskCall::get))
+                        .alsoFor(Reach.READ_NAME),
+                endpoint(
+                                GET,
+                                "/v1/tasks/NAME/top",
+                                own(node -> new TopCall(node, compiler), TopCall::get),
+                                "by",
+                                "order",
+                                "limit",
+                                "key")
+                        .alsoFor(Reach.READ_NAME),
                 // The page holds no data, and asks for the token itself.
                 open("/", _ -> DashboardFiles.get("index.html")),
                 open("/dashboard/NAME", request -> DashboardFiles.get(request.name())),
@@ -132,13 +161,21 @@ public final class Endpoints {
                         POST,
                         path("/v1/tickets"),
                         Set.of(Role.INGEST),
+                        Reach.ANY,
                         List.of("stream"),
                         MAX_DOCUMENT_BYTES,
-                        new Tickets(gateway)::issue),
-                endpoint(POST, "/v1/apply", manifests::apply, "dry_run", "give_up"),
-                endpoint(GET, "/v1/manifest", _ -> manifests.show()),
-                endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),
-                endpoint(DELETE, "/v1/streams/NAME", control::deleteStream),
+                        own(Tickets::new, Tickets::issue)),
+                endpoint(POST, "/v1/apply", manifests::apply, "dry_run", "give_up")
+                        .alsoFor(Reach.APPLY_SOME),
+                endpoint(GET, "/v1/manifest", manifests::show).alsoFor(Reach.ANY),
+                endpoint(DELETE, "/v1/tasks/NAME", own(ControlCalls::new, ControlCalls::deleteTask))
+                        .alsoFor(Reach.APPLY_NAME),
+                endpoint(DELETE, "/v1/streams/NAME", own(ControlCalls::new, ControlCalls::deleteStream))
+                        .alsoFor(Reach.APPLY_NAME),
+                endpoint(POST, "/v1/tokens", tokens::issue),
+                new Endpoint(
+                        GET, path("/v1/tokens"), Set.of(Role.ADMIN), List.of(), MAX_DOCUMENT_BYTES, _ -> tokens.list()),
+                endpoint(DELETE, "/v1/tokens/NAME", tokens::revoke),
                 endpoint(POST, "/v1/streams/NAME/confirm", control::confirmTable),
                 endpoint(DELETE, "/v1/webhooks/NAME", control::deleteWebhook),
                 endpoint(GET, "/v1/refused", refused::list, "after"),
@@ -154,6 +191,14 @@ public final class Endpoints {
                 endpoint(POST, "/v1/nodes/NAME/drain", request -> control.drainNode(request, true)),
                 endpoint(DELETE, "/v1/nodes/NAME/drain", request -> control.drainNode(request, false)),
                 endpoint(DELETE, "/v1/nodes/NAME", control::removeNode, "dry_run"));
+    }
+
+    /** Each as its method and path. */
+    public List<String> calls() {
+        return table.stream()
+                .map(endpoint ->
+                        endpoint.method() + " " + endpoint.path().pattern().replace(NAME, "NAME"))
+                .toList();
     }
 
     /** The endpoints at a path, one for each method. */
@@ -194,7 +239,7 @@ public final class Endpoints {
                 parameters.choice("empty", "keep", "skip").equals("skip"),
                 parameters.share("share"),
                 tracking(parameters));
-        return gateway.subscribe(request.name(), query).thenApply(Reply.Lines::new);
+        return request.gateway().subscribe(request.name(), query).thenApply(Reply.Lines::new);
     }
 
     private ResultQuery.Tracking tracking(Parameters parameters) {
@@ -218,6 +263,17 @@ public final class Endpoints {
         return Reply.ok(Map.of("epoch_us", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
     }
 
+    /** A handler that is given the node only as its caller may use it. */
+    private static <C> Function<Request, CompletableFuture<Reply>> own(
+            Function<Gateway, C> calls, BiFunction<C, Request, CompletableFuture<Reply>> call) {
+        return request -> call.apply(calls.apply(request.gateway()), request);
+    }
+
+    private static Endpoint ofSender(HttpMethod method, Function<Request, CompletableFuture<Reply>> handler) {
+        return new Endpoint(
+                method, SENDER_PATH, Set.of(Role.INGEST), Reach.SEND_EVERY_KEY, List.of(), MAX_DOCUMENT_BYTES, handler);
+    }
+
     private static Endpoint open(String path, Function<Request, CompletableFuture<Reply>> handler) {
         return new Endpoint(GET, path(path), Set.of(), List.of(), 0, handler);
     }
@@ -229,6 +285,6 @@ public final class Endpoints {
     }
 
     private static Pattern path(String template) {
-        return Pattern.compile(template.replace("NAME", "([^/]+)"));
+        return Pattern.compile(template.replace("NAME", NAME));
     }
 }

@@ -27,11 +27,12 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
-import io.surety.server.access.Role;
+import io.surety.server.access.Caller;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.stream.Collectors;
@@ -42,7 +43,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final int DRAIN_SECONDS = 10;
 
     /** A request whose body is still arriving. */
-    private record Arriving(Endpoint endpoint, Request request) {}
+    private record Arriving(Endpoint endpoint, Request request) {
+        /** Its token may have ended while its body came. */
+        CompletableFuture<Reply> handle() {
+            Caller caller = request.admitted();
+            return caller == null
+                    ? endpoint.handler().apply(request)
+                    : caller.ifInForce(() -> endpoint.handler().apply(request));
+        }
+    }
 
     private final HttpPort port;
     /** Pipelined requests. Reading stops while there are any. */
@@ -52,6 +61,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Arriving arriving;
     private @Nullable ResultStream stream;
     private @Nullable ChannelFuture refusalWritten;
+    private Runnable unwatch = () -> {};
     private boolean answering;
     private boolean wholeReplyLeaving;
     private boolean closing;
@@ -64,7 +74,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        if (port.access.secured()) {
+        if (port.keeper.access().secured()) {
             gate = new TlsGate(() -> answering, () -> readIfNothingWaits(context.channel()));
             context.pipeline().addFirst(gate);
         }
@@ -121,7 +131,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             if (content instanceof LastHttpContent) {
                 arriving = null;
                 answering = true;
-                var _ = Failures.attempt(() -> call.endpoint().handler().apply(call.request()))
+                var _ = Failures.attempt(call::handle)
                         .exceptionally(
                                 thrown -> port.endpoints.failed(call.request().head(), Failures.explain(thrown)))
                         .thenAcceptAsync(reply -> answer(channel, call.request(), reply), channel.eventLoop());
@@ -137,13 +147,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 .filter(each -> each.methods().contains(head.method()))
                 .findFirst()
                 .orElse(null);
-        Role role = null;
-        if (endpoint == null || !endpoint.roles().isEmpty()) {
-            role = port.access.roleOf(Authorization.token(head.headers()));
-            if (endpoint != null) {
-                role.require(endpoint.roles());
-            }
-        }
+        Caller caller = endpoint == null || !endpoint.roles().isEmpty()
+                ? port.keeper.admit(Authorization.token(head.headers()))
+                : null;
         if (atPath.isEmpty()) {
             throw new SuretyException(ErrorCode.NOT_FOUND, "there is nothing at " + uri.rawPath());
         }
@@ -160,10 +166,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         Matcher path = endpoint.path().matcher(uri.rawPath());
         String name = path.matches() && path.groupCount() > 0 ? Parameters.decodeSegment(path.group(1)) : "";
+        if (caller != null) {
+            caller.require(endpoint.roles(), endpoint.reach(), name);
+        }
         Parameters parameters = new Parameters(uri.rawQuery(), endpoint.parameters());
         arriving = new Arriving(
                 endpoint,
-                new Request(head, name, parameters, new Body(head, endpoint.maxBodyBytes(), port.budget), role));
+                new Request(head, name, parameters, new Body(head, endpoint.maxBodyBytes(), port.budget), caller));
         if (HttpUtil.is100ContinueExpected(head)) {
             var _ = channel.writeAndFlush(
                     new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -181,6 +190,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 HttpUtil.setKeepAlive(response.setProtocolVersion(version), keepAlive);
                 // A list of rejections can be larger than its request.
                 lease.overdraw(whole.body().length);
+                if (whole.status() == ErrorCode.UNAUTHORIZED.httpStatus()) {
+                    response.headers()
+                            .set(
+                                    HttpHeaderNames.WWW_AUTHENTICATE,
+                                    Authorization.challenges(request.head().headers()));
+                }
                 wholeReplyLeaving = true;
                 finish(channel.writeAndFlush(response).addListener(_ -> lease.release()), keepAlive);
             }
@@ -205,8 +220,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     lines.subscription().close();
                     end.run();
                 } else {
-                    stream = new ResultStream(channel, lines.subscription(), end);
-                    stream.start(lines.keptAlive());
+                    ResultStream begun = new ResultStream(channel, lines.subscription(), end);
+                    stream = begun;
+                    unwatch = port.keeper.watch(request.caller(), channel, begun::abort);
+                    begun.start(lines.keptAlive());
                 }
             }
         }
@@ -215,6 +232,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** The next request waits until this reply has left, so a client that never reads holds only one. */
     private void finish(ChannelFuture written, boolean keepAlive) {
         stream = null;
+        unwatch.run();
         written.addListener(_ -> {
             if (keepAlive && written.isSuccess()) {
                 answering = false;

@@ -4,7 +4,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.surety.server.access.Access;
+import io.surety.server.access.Gatekeeper;
 import io.surety.server.request.MemoryBudget;
 import java.net.InetSocketAddress;
 
@@ -21,13 +21,13 @@ public final class HttpPort {
 
     final Endpoints endpoints;
     final BrowserGuard guard;
-    final Access access;
+    final Gatekeeper keeper;
     final MemoryBudget budget;
 
-    public HttpPort(Endpoints endpoints, InetSocketAddress address, Access access, MemoryBudget budget) {
+    public HttpPort(Endpoints endpoints, InetSocketAddress address, Gatekeeper keeper, MemoryBudget budget) {
         this.endpoints = endpoints;
-        this.guard = new BrowserGuard(address, access.secured());
-        this.access = access;
+        this.guard = new BrowserGuard(address, keeper.access().secured());
+        this.keeper = keeper;
         this.budget = budget;
     }
 

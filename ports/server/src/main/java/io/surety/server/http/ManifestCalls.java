@@ -12,6 +12,7 @@ import io.surety.query.manifest.Durations;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
+import io.surety.server.access.Caller;
 import io.surety.server.explain.Explanation;
 import io.surety.server.explain.RevisionLines;
 import io.surety.server.request.Failures;
@@ -25,8 +26,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Applies and shows the manifest. */
 record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
-    CompletableFuture<Reply> show() {
-        return gateway.manifest()
+    CompletableFuture<Reply> show(Request request) {
+        return request.gateway()
+                .manifest()
                 .thenApplyAsync(
                         manifest -> new Reply.Whole(
                                 200, ManifestCompiler.render(manifest).getBytes(StandardCharsets.UTF_8)),
@@ -43,7 +45,9 @@ record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
                                 text,
                                 ticket -> gateway.manifest()
                                         .thenComposeAsync(
-                                                current -> apply(text, current, dryRun, giveUp, ticket), compiler)
+                                                current ->
+                                                        apply(request.caller(), text, current, dryRun, giveUp, ticket),
+                                                compiler)
                                         .exceptionallyCompose(thrown -> firstReplyOr(thrown, request, ticket))));
     }
 
@@ -53,13 +57,17 @@ record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
         if (Tickets.clocksOf(request) == null || refusal.code().retryable()) {
             throw refusal;
         }
-        return gateway.since(ticket)
+        return request.gateway()
+                .since(ticket)
                 .thenApply(since -> Reply.ok(Optional.ofNullable(since.own()).orElseThrow(() -> refusal)));
     }
 
     private CompletableFuture<Reply> apply(
-            String text, Manifest current, boolean dryRun, boolean giveUp, Ticket ticket) {
-        Manifest declared = ManifestCompiler.compile(text, current);
+            Caller caller, String text, Manifest current, boolean dryRun, boolean giveUp, Ticket ticket) {
+        Manifest declared = caller.compile(current, known -> ManifestCompiler.compile(text, known));
+        if (caller.isScoped()) {
+            return applyInScope(caller, declared, dryRun, giveUp, ticket);
+        }
         declared.webhooks().stream()
                 .filter(webhook -> !current.webhooks().contains(webhook))
                 .forEach(receivers::require);
@@ -69,6 +77,21 @@ record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
                                 .thenApplyAsync(
                                         status -> Reply.ok(explained(applied, declared, current, status)), compiler)
                         : CompletableFuture.supplyAsync(() -> Reply.ok(applied), compiler));
+    }
+
+    /** A plan tells of the tasks that it shares with, and of all that lies upstream, so a dry run has none. */
+    private CompletableFuture<Reply> applyInScope(
+            Caller caller, Manifest declared, boolean dryRun, boolean giveUp, Ticket ticket) {
+        return caller.gateway()
+                .apply(declared, dryRun, giveUp, ticket)
+                .thenApplyAsync(
+                        applied -> Reply.ok(
+                                dryRun
+                                        ? Json.MAPPER
+                                                .<ObjectNode>valueToTree(applied)
+                                                .put("dry_run", true)
+                                        : applied),
+                        compiler);
     }
 
     private static ObjectNode explained(Applied applied, Manifest declared, Manifest current, ClusterStatus status) {

@@ -30,15 +30,20 @@ final class MetricsCall {
         HeapMetrics.register(gateway.heap(), registry);
     }
 
-    CompletableFuture<Reply> get() {
-        return gateway.status().thenApplyAsync(this::scrape, executor);
+    /** The node's own counters take in all streams and keys, so an issued token gets only what its status shows. */
+    CompletableFuture<Reply> get(Request request) {
+        return request.gateway()
+                .status()
+                .thenApplyAsync(status -> scrape(status, !request.caller().isScoped()), executor);
     }
 
-    private Reply scrape(ClusterStatus status) {
+    private Reply scrape(ClusterStatus status, boolean ofNode) {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
-            writer.write(text, registry.scrape());
-            writer.write(text, RefusalMetrics.of(gateway.refusals()));
+            if (ofNode) {
+                writer.write(text, registry.scrape());
+                writer.write(text, RefusalMetrics.of(gateway.refusals()));
+            }
             writer.write(text, StatusMetrics.of(status, System.currentTimeMillis()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -2,6 +2,8 @@ package io.surety.server.http;
 
 import io.surety.api.Gateway;
 import io.surety.api.Ticket;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.TaskDefinition;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,13 +31,20 @@ record QueryCall(Gateway gateway, Executor compiler) {
                         gateway::ticket,
                         ticket -> gateway.manifest()
                                 .thenComposeAsync(
-                                        current -> gateway.query(
-                                                ManifestCompiler.compileQuery(sql, current, ticket.id()),
-                                                from,
-                                                until,
-                                                ticket),
+                                        current -> request.gateway()
+                                                .query(compile(request, sql, current, ticket), from, until, ticket),
                                         compiler))
                 .thenApply(lines -> new Reply.Lines(progress ? new PastCall.Ended(lines) : lines));
+    }
+
+    private static TaskDefinition compile(Request request, String sql, Manifest whole, Ticket ticket) {
+        return request.caller()
+                .compile(
+                        whole,
+                        current -> new Manifest(
+                                List.of(), List.of(ManifestCompiler.compileQuery(sql, current, ticket.id()))))
+                .tasks()
+                .getFirst();
     }
 
     private static long windowEnd(JsonNode body, String field) {

@@ -6,6 +6,7 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Frame;
+import io.surety.server.access.Caller;
 import io.surety.server.request.Arrival;
 import io.surety.server.request.Crowds;
 import io.surety.server.request.Merger;
@@ -63,7 +64,7 @@ record ReadingsCall(
                 .thenCompose(target -> inTurn(
                         request.body(),
                         target.route(),
-                        () -> save(request.body(), format, options, target, arrival, ticket)))
+                        () -> save(request.caller(), request.body(), format, options, target, arrival, ticket)))
                 .thenApply(Reply::ok);
     }
 
@@ -76,6 +77,7 @@ record ReadingsCall(
     }
 
     private CompletableFuture<Summary> save(
+            Caller caller,
             Body body,
             TextReader.Format format,
             TextOptions options,
@@ -85,8 +87,9 @@ record ReadingsCall(
         StreamRoute route = target.route();
         try (InputStream in = body.open()) {
             Text text = new Text(format, body::open, body.bytes(), options, false);
-            TextReader reader =
-                    new TextSeries(route.schema(), List.of(text), () -> wallClockMs(route, arrival)).open(0, in);
+            TextReader reader = new TextSeries(route.schema(), List.of(text), () -> wallClockMs(route, arrival))
+                    .open(0, in)
+                    .mapped(caller::confine);
             int chunkRows = Frame.maxRows(route.schema());
             Chunk first = reader.read(chunkRows);
             // A batch has one date, so a request with a ticket shares none.

@@ -30,7 +30,12 @@ final class RefusedCalls {
         return gateway.kept()
                 .newestMs()
                 .thenApply(newestMs -> new Reply.Lines(new KeptLines(
-                        gateway.kept(), worker, budget.lease(), afterUs, newestMs, request.role() == Role.ADMIN)));
+                        gateway.kept(),
+                        worker,
+                        budget.lease(),
+                        afterUs,
+                        newestMs,
+                        request.caller().has(Role.ADMIN))));
     }
 
     /** The time is required, or messages that came after the caller's last look would go unseen. */

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.surety.api.Subscription;
+import io.surety.protocol.SuretyException;
 import io.surety.server.request.Failures;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,15 @@ final class ResultStream {
         if (!closed && !waiting && !unsent.isReadable() && channel.isWritable()) {
             waiting = true;
             var _ = Failures.attempt(subscription::next).whenCompleteAsync(this::received, channel.eventLoop());
+        }
+    }
+
+    /** Ends it now. A subscriber that is behind with its reading is cut off, since the error could not reach it. */
+    void abort(SuretyException why) {
+        if (!closed && (unsent.isReadable() || !channel.isWritable())) {
+            var _ = channel.close();
+        } else {
+            received(new byte[0], why);
         }
     }
 

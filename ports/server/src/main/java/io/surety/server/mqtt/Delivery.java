@@ -3,6 +3,7 @@ package io.surety.server.mqtt;
 import io.surety.api.StreamsView;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.server.access.Caller;
 import io.surety.server.kept.KeptMessage;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
@@ -77,11 +78,19 @@ final class Delivery {
         var _ = parcels.getFirst().resume(visit, first).whenComplete((_, thrown) -> finish(thrown));
     }
 
+    /** A stream that the token may not send to is as if it were not there. */
     private void readAndSend(StreamsView view) {
+        Caller caller = visit.device().caller;
+        SuretyException lapse = caller.lapse();
+        if (lapse != null) {
+            read.complete(null);
+            result.complete(List.of(publisher.refuse(Topics.streamNamedBy(message.topic()), lapse)));
+            return;
+        }
         for (Topics.Destination destination : publisher.topicsOf(view).destinationsOf(message.topic())) {
             StreamsView.Stream stream = destination.stream();
             try {
-                if (parcels.stream().noneMatch(parcel -> parcel.isFor(stream))) {
+                if (caller.maySend(stream.name()) && parcels.stream().noneMatch(parcel -> parcel.isFor(stream))) {
                     read(destination, view);
                 }
             } catch (RuntimeException e) {
@@ -119,6 +128,7 @@ final class Delivery {
         } else if (rows.chunk().rows() > MAX_ROWS) {
             throw new SuretyException(ErrorCode.TOO_LARGE, "a message may hold " + MAX_ROWS + " rows at most");
         }
+        rows = rows.keeping(visit.device().caller.confine(rows.chunk()));
         lease.take(Merger.bytesHeldBy(rows.chunk()));
         long arrivalMs = rows.needTime().isEmpty()
                 ? StreamsView.UNKNOWN_CLOCK

@@ -98,7 +98,9 @@ final class Desk {
             routedTopic = topic;
             destinations = topics.destinationsOf(topic);
         }
-        if (destinations.size() != 1 || payload.length > MAX_GATHERED_BYTES) {
+        if (destinations.size() != 1
+                || payload.length > MAX_GATHERED_BYTES
+                || !inbox.caller().maySend(destinations.getFirst().stream().name())) {
             return false;
         }
         Topics.Destination destination = destinations.getFirst();

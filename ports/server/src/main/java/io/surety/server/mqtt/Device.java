@@ -20,6 +20,7 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.api.MqttSessions;
+import io.surety.server.access.Caller;
 import io.surety.server.access.Role;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ final class Device {
     /** The same for all tokens that may send the same readings. */
     final Devices.Name sessionName;
 
-    final Role role;
+    final Caller caller;
     final boolean version5;
     final boolean namedByUs;
     final boolean cleanStart;
@@ -89,16 +90,16 @@ final class Device {
     private final boolean wantsReasons;
     private final long itsMaxPacketBytes;
 
-    Device(Channel channel, MqttConnectMessage connect, Role role, String tokenHolder) {
+    Device(Channel channel, MqttConnectMessage connect, Caller caller) {
         this.channel = channel;
         // A client that has closed its socket makes writes fail, while its last messages may be unread.
         channel.config().setAutoClose(false);
-        this.role = role;
+        this.caller = caller;
         version5 = isVersion5(connect.variableHeader());
         namedByUs = connect.payload().clientIdentifier().isEmpty();
         id = namedByUs ? UUID.randomUUID().toString() : connect.payload().clientIdentifier();
-        name = new Devices.Name(id, tokenHolder);
-        sessionName = tokenHolder.isEmpty() ? name : nameIn(role == Role.ADMIN ? Role.INGEST : role);
+        name = new Devices.Name(id, caller.holder());
+        sessionName = caller.holder().isEmpty() ? name : new Devices.Name(id, caller.peers());
         MqttProperties asked = connect.variableHeader().properties();
         wantsReasons = number(asked, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) == 1;
         itsMaxPacketBytes = number(asked, MqttProperties.MAXIMUM_PACKET_SIZE, Long.MAX_VALUE);
@@ -106,16 +107,12 @@ final class Device {
         sessionExpiryMs = version5 || cleanStart ? sessionExpiryMs(asked, 0) : MqttSessions.MAX_EXPIRY_MS;
     }
 
-    private Devices.Name nameIn(Role scope) {
-        return new Devices.Name(id, scope.name());
-    }
-
     /** Those of its session in 0.3.0, which had one for each token, and in 0.3.1, which set the admin's apart. */
     List<Devices.Name> formerNames() {
-        if (sessionName.equals(name)) {
+        if (sessionName.equals(name) || caller.isScoped()) {
             return List.of();
         }
-        return role == Role.ADMIN ? List.of(name, nameIn(role)) : List.of(name);
+        return caller.has(Role.ADMIN) ? List.of(name, new Devices.Name(id, Role.ADMIN.name())) : List.of(name);
     }
 
     static long sessionExpiryMs(MqttProperties asked, long absentMs) {

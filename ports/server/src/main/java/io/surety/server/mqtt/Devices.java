@@ -80,7 +80,7 @@ final class Devices {
             return MIGHT_MEAN_REJECTIONS.matcher(filter).matches()
                     ? MqttReasonCodes.SubAck.TOPIC_FILTER_INVALID
                     : MqttReasonCodes.SubAck.GRANTED_QOS_0;
-        } else if (device.role == Role.INGEST) {
+        } else if (!device.caller.has(Role.READ)) {
             return MqttReasonCodes.SubAck.NOT_AUTHORIZED;
         } else if (watchers.size() >= MAX_WATCHERS && !watchers.contains(device)) {
             return MqttReasonCodes.SubAck.QUOTA_EXCEEDED;

@@ -3,7 +3,7 @@ package io.surety.server.mqtt;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.surety.protocol.SuretyException;
-import io.surety.server.access.Role;
+import io.surety.server.access.Caller;
 import io.surety.server.mqtt.Outcomes.Outcome;
 import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
@@ -80,6 +80,10 @@ final class Inbox {
         turn = new Turns.Turn(connection::takeTurn);
     }
 
+    Caller caller() {
+        return client.caller;
+    }
+
     int size() {
         return (int) (published - answered);
     }
@@ -101,7 +105,7 @@ final class Inbox {
         boolean ordinary = ending == null
                 && earlier == answered
                 && !session.holdsIdOf(envelope, topic)
-                && client.role != Role.READ
+                && client.caller.isConfirmed()
                 && Envelope.packetBytes(envelope) <= Device.MAX_PACKET_BYTES;
         if (ordinary && desk.gather(this, number, topic, payload)) {
             return;

@@ -35,7 +35,11 @@ import io.surety.api.MqttSessions.Opened;
 import io.surety.api.Refusals;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.server.access.Caller;
+import io.surety.server.access.Reach;
+import io.surety.server.access.Role;
 import io.surety.server.request.Failures;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -94,13 +98,15 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         Device device;
         try {
             String token = password == null ? "" : new String(password, UTF_8);
-            device = new Device(channel, connect, port.access.roleOf(token), port.access.holderOf(token));
+            Caller caller = port.keeper.admit(token);
+            caller.require(Set.of(Role.values()), Reach.SEND_SOME, "");
+            if (!caller.isConfirmed()) {
+                throw SuretyException.unavailable("this node cannot tell just now whether the token stands");
+            }
+            device = new Device(channel, connect, caller);
         } catch (SuretyException badToken) {
             port.refusals.countRequest(Refusals.NO_STREAM, badToken);
-            refuse(
-                    version5
-                            ? MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD
-                            : MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD);
+            refuseToken(badToken, version5);
             return;
         }
         long silenceMs = 1500L * connect.variableHeader().keepAliveTimeSeconds();
@@ -114,6 +120,7 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         ClientSession stored = new ClientSession(port.publisher, device);
         Session accepted = new Session(device, stored, new Inbox(packets.desk, device, stored, this));
         session = accepted;
+        var _ = port.keeper.watch(device.caller, channel, lapse -> end(Disconnect.NOT_AUTHORIZED, lapse.detail()));
         // Once welcomed, the client may connect again, and that connection must be the later one here too.
         port.devices.add(device);
         var _ = stored.begin().whenComplete((opened, thrown) -> {
@@ -125,6 +132,23 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
             }
             pace();
         });
+    }
+
+    private void refuseToken(SuretyException why, boolean version5) {
+        if (why.code().retryable()) {
+            // With no CONNACK, so that the client tries again.
+            end(Disconnect.SERVER_BUSY, "");
+        } else if (why.code() == ErrorCode.FORBIDDEN) {
+            refuse(
+                    version5
+                            ? MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED_5
+                            : MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED);
+        } else {
+            refuse(
+                    version5
+                            ? MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD
+                            : MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD);
+        }
     }
 
     /** A client that waits for this node is not to blame for its silence. */

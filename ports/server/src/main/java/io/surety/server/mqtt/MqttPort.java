@@ -10,7 +10,7 @@ import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.surety.api.Gateway;
 import io.surety.api.Refusals;
-import io.surety.server.access.Access;
+import io.surety.server.access.Gatekeeper;
 import io.surety.server.kept.Keeping;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
@@ -25,7 +25,7 @@ public final class MqttPort {
 
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(4 << 10, 8 << 10);
 
-    final Access access;
+    final Gatekeeper keeper;
     final MemoryBudget budget;
     final Publisher publisher;
     final Refusals refusals;
@@ -42,11 +42,11 @@ public final class MqttPort {
             Gateway gateway,
             Merger merger,
             ScheduledExecutorService keeping,
-            Access access,
+            Gatekeeper keeper,
             MemoryBudget budget,
             long roomBytes) {
         this.roomBytes = roomBytes;
-        this.access = access;
+        this.keeper = keeper;
         this.budget = budget;
         this.publisher = new Publisher(gateway, merger);
         this.refusals = gateway.refusals();
@@ -71,7 +71,7 @@ public final class MqttPort {
                 new MqttDecoder(Packets.MAX_FIXED_HEADER_BYTES + Packets.MAX_READ_BYTES, Device.MAX_ID_CHARS),
                 MqttEncoder.INSTANCE,
                 packets.connection);
-        if (access.secured() && channel instanceof DeviceChannel socket) {
+        if (keeper.access().secured() && channel instanceof DeviceChannel socket) {
             socket.shakeHandsInTurn(packets.desk.handshakes);
         }
     }

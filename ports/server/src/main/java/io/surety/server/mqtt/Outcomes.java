@@ -4,6 +4,7 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.server.access.Reach;
 import io.surety.server.access.Role;
 import io.surety.server.kept.Keeping;
 import io.surety.server.kept.KeptMessage;
@@ -87,7 +88,8 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
             return keepIfGivenUp(visit, delivery.result);
         }
         try {
-            client.role.require(Set.of(Role.INGEST));
+            String named = Topics.streamNamedBy(message.topic());
+            client.caller.require(Set.of(Role.INGEST), named.isEmpty() ? Reach.SEND_SOME : Reach.SEND_NAME, named);
             // It would get no answer and be sent again, and one with no time of its own might then count twice.
             if (ending != null && publication.packetId != 0) {
                 throw ending;

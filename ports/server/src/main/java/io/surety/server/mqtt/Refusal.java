@@ -31,7 +31,7 @@ record Refusal(String stream, MqttReasonCodes.PubAck code, String reason, Object
     static Refusal of(String stream, SuretyException failure) {
         MqttReasonCodes.PubAck code = switch (failure.code()) {
             case NOT_FOUND -> MqttReasonCodes.PubAck.TOPIC_NAME_INVALID;
-            case FORBIDDEN -> MqttReasonCodes.PubAck.NOT_AUTHORIZED;
+            case FORBIDDEN, UNAUTHORIZED -> MqttReasonCodes.PubAck.NOT_AUTHORIZED;
             case BAD_REQUEST, TOO_LARGE -> MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID;
             default -> MqttReasonCodes.PubAck.IMPLEMENTATION_SPECIFIC_ERROR;
         };

@@ -95,7 +95,7 @@ final class Round implements Sender {
         }
         if (rows == null
                 || rows.chunk().rows() == 0
-                || !rows.chunk().invalid().isEmpty()
+                || !inbox.caller().confine(rows.chunk()).invalid().isEmpty()
                 || !rows.needTime().isEmpty()) {
             return false;
         }

@@ -21,6 +21,7 @@ import io.surety.api.ResultQuery;
 import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
+import io.surety.api.Tokens;
 import io.surety.api.UpgradeStatus;
 import io.surety.api.Waited;
 import io.surety.api.Webhooks;
@@ -240,6 +241,11 @@ public final class MeteredGateway implements Gateway {
     @Override
     public Webhooks webhooks() {
         return node.webhooks();
+    }
+
+    @Override
+    public Tokens tokens() {
+        return node.tokens();
     }
 
     @Override

@@ -27,7 +27,8 @@ public final class Restoration {
 
     /**
      * Keeps the streams, tasks, clocks and marks, and places every part afresh. All that concerns the old nodes is left
-     * behind. Refuses nodes that cannot hold so many parts.
+     * behind, as are the issued tokens, which may have been revoked since.
+     * Refuses nodes that cannot hold so many parts.
      *
      * @param gaps those that this restore makes
      */
