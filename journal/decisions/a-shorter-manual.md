@@ -27,3 +27,9 @@ So each page was written again from an empty file, starting from what its reader
 | Every thread, and how a worker divides its time | The code that starts them, and `Worker` |
 
 That left about 19,600 words, with nothing moved to `docs/internals/`. Running the examples that were kept found [two faults in restores](salvage.md#derived-streams).
+
+## For 0.4.0
+
+The user's pages had grown back to 26,000 words, with alerts and tokens still to come and a limit of 25,000. Rewording again gained little. About 1,600 words of mechanisms and test traffic moved to new pages in `docs/internals/`, and the README's table of limits became links to the pages that already stated them. That left 24,600 with the new features. **So the user's manual is shorter, but `docs/` as a whole is not.**
+
+Its commands were then run on real processes, from the release archive and from a clone. All worked as written. Kafka, systemd, containers and the rolling restart were not run. Two things were unsaid: the demo's `fleet_now` needs 21 minutes of readings to keep its contract, and a [copied installation](aot-cache.md#copies) loses its cache.

@@ -33,3 +33,7 @@ A cache also suits one size of pointer, and the default heap turned compressed p
 The options now name them, which limits the default heap to 30 GB. Turning them off everywhere would have kept the larger default, but every figure was measured with them on.
 
 A `command` in an old `cluster.json` still names the old cache. `cluster up` writes that file afresh.
+
+## Copies
+
+The JVM does compare a jar's modification time with the cache's record of it. A release that was unpacked by `tar` loaded 13,900 classes from its cache. The same after `cp -r` loaded none, printed three errors and ran on. Such a node does not train itself, since its cache's file exists, so the manual says to copy with `cp -a` or train again. The Containerfile trains after it has copied the jars, so it should be safe unless the builder rewrites times. That was not run.
