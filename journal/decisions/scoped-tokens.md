@@ -55,4 +55,5 @@ The cost of a reading was not measured, for old tokens or issued ones. Issuing i
 ## Wrong guesses
 
 - I expected the cost of issuing to grow with the list, since `control.watch` sends the whole map. A control node asks itself first, and a local call is not encoded.
+- Replacing a failure's whole detail looked safe. But the Kafka source reads a failed slide's `window_end` from it, to go on, so that part stays.
 - `TaskDefinition.tasksRead` looked like a task's inputs. It also lists what those tasks read, so it would have demanded `read` on the raw stream from a team that was given only a summary.

@@ -402,7 +402,9 @@ class ScopedTokensTest {
         }
         String failing = "/v1/tasks/bill_fails/results?limit=1";
         assertThat(get("reader", failing)).contains("query_failed", "zero");
-        assertThat(get("customer", failing)).contains("query_failed").doesNotContain("zero");
+        assertThat(get("customer", failing))
+                .contains("query_failed", "at window_end " + (START + 1))
+                .doesNotContain("zero");
     }
 
     @Test

@@ -40,6 +40,9 @@ public sealed interface Caller permits RoleCaller, ScopedCaller {
     /** Makes the rows that it may not send invalid. */
     Chunk confine(Chunk rows);
 
+    /** A failure as it may be told of it. Its gateway does this by itself. */
+    SuretyException told(SuretyException failure);
+
     /** Whether it may see any rows whose keys begin so. */
     boolean mayAskFor(List<String> key);
 

@@ -54,6 +54,11 @@ record RoleCaller(Role role, String holder, Gateway gateway) implements Caller {
     }
 
     @Override
+    public SuretyException told(SuretyException failure) {
+        return failure;
+    }
+
+    @Override
     public boolean mayAskFor(List<String> key) {
         return true;
     }

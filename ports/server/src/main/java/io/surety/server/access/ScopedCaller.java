@@ -112,6 +112,11 @@ record ScopedCaller(Gatekeeper keeper, MeteredGateway node, IssuedToken token) i
     }
 
     @Override
+    public SuretyException told(SuretyException failure) {
+        return new Sight(scope(), known()).of(failure);
+    }
+
+    @Override
     public boolean mayAskFor(List<String> key) {
         return scope().key() == null || key.isEmpty() || key.getFirst().equals(scope().key());
     }

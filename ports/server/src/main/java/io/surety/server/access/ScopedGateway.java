@@ -67,7 +67,7 @@ record ScopedGateway(MeteredGateway node, ScopedCaller caller) implements Gatewa
 
     private <T> CompletableFuture<T> censored(CompletableFuture<T> answer) {
         return answer.exceptionally(thrown -> {
-            throw sight().of(Failures.explain(thrown));
+            throw caller.told(Failures.explain(thrown));
         });
     }
 

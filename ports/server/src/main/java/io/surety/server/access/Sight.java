@@ -12,12 +12,14 @@ import io.surety.api.TokenScope;
 import io.surety.api.Tokens;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ExpiredTicket;
+import io.surety.protocol.FailedSlide;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Manifest;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -80,6 +82,11 @@ final class Sight {
     }
 
     SuretyException of(SuretyException failure) {
+        OptionalLong failedAt = FailedSlide.windowEndOf(failure);
+        if (failedAt.isPresent() && !(everyKey && namesNothingHidden(failure.detail()))) {
+            // A subscriber needs the slide, to go on after it.
+            return FailedSlide.at(failedAt.getAsLong(), "the cause is " + NOT_SHOWN);
+        }
         boolean plain = (everyKey || failure.code() == ErrorCode.CONFLICT) && namesNothingHidden(failure.detail());
         return plain || OF_THE_REQUEST.contains(failure.code()) || ExpiredTicket.caused(failure)
                 ? failure

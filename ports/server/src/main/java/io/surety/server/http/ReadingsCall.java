@@ -9,6 +9,7 @@ import io.surety.protocol.wire.Frame;
 import io.surety.server.access.Caller;
 import io.surety.server.request.Arrival;
 import io.surety.server.request.Crowds;
+import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
 import io.surety.server.request.Routes;
 import io.surety.server.request.Summary;
@@ -65,7 +66,14 @@ record ReadingsCall(
                         request.body(),
                         target.route(),
                         () -> save(request.caller(), request.body(), format, options, target, arrival, ticket)))
-                .thenApply(Reply::ok);
+                .handle((summary, thrown) -> {
+                    if (thrown == null) {
+                        return Reply.ok(summary);
+                    }
+                    // A cluster that is held up may say by which task.
+                    SuretyException failure = Failures.explain(thrown);
+                    throw failure.code().retryable() ? request.caller().told(failure) : failure;
+                });
     }
 
     private CompletableFuture<Summary> inTurn(Body body, StreamRoute route, Supplier<CompletableFuture<Summary>> save) {

@@ -355,7 +355,14 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
             var _ = channel.close();
         } else if (!ended && (code == Disconnect.SERVER_BUSY || code == Disconnect.KEEP_ALIVE_TIMEOUT)) {
             // The client may not be at fault, so it is still read for what will not be sent again.
-            session.device.disconnectGently(code, why);
+            session.device.disconnectGently(
+                    code,
+                    why.isEmpty()
+                            ? why
+                            : session.device
+                                    .caller
+                                    .told(SuretyException.unavailable(why))
+                                    .detail());
             return;
         } else if (!ended) {
             session.device.disconnect(code, why);
