@@ -46,3 +46,14 @@ No client lost any beside a live source of ten plugs, or in an earlier run with 
 ## Crowds with `outage` in the simulation
 
 About one seed in 23 now has both. Fewer of the others have a crowd, so as many have one in all.
+
+With the pairing forced, 390 seeds passed, of which about 275 had it. So did 16 of `--silent` with a crowd, which regular seeds lack. They found nothing new.
+
+## What it costs
+
+A warm writer with a healthy loop says what it said before, until a send has waited for nearly the lateness. The client was timed with and without these changes, on the same nodes: 40,000 plugs of `wild`, on four cores of a machine with four times more work than cores. **The noise is far larger than any difference**, so this only rules out holds of many seconds. No run refused an on-time reading.
+
+| worst delay, ms | before | after |
+| --- | --- | --- |
+| three pauses, twice | 669; 3,122 | 1,701; 941 |
+| three pauses; three kills | 2,048; 1,288 | 655; 2,043, and cut off before its answers were checked |
