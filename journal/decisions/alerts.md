@@ -35,10 +35,10 @@ So its vertex waits for an `Onset`, which the switch's commit writes. The inner 
 
 `AlertModel` replays each key's whole history. With `-Dsurety.alerts=true`, half the tasks in every test of `RandomGraphsTest` have an alert.
 
-Three real nodes on a crowded machine had 200 feeders, of which 20 died. One node was killed, the alert was revised with 91 keys firing, and then all nodes were killed. All 143 results matched a separate script, and a webhook got exactly the 272 firings and clearings. One run.
+Three real nodes on a crowded machine had 200 feeders, of which 20 died. One node was killed, the alert was revised with 91 keys firing, and then all nodes were killed. All 143 results matched a separate script, and a webhook got exactly the 272 firings and clearings. One run. In another, 100,000 firing keys came through a revision and a split.
 
 ## What stands in the way
 
-- **Unchanged state is written again at each result**, and passes through a derived stream. So empty time is not free while a key fires or counts. In the simulation, a jump of 700 days with one key and `forget: 1h` took about 5 s of real time, for 3,600 results with a row. The default of 30 days has 720 times as many at a slide of a second; that was not run.
+- **Unchanged state is written again at each result**, and passes through a derived stream. So empty time is not free while a key fires or counts. On three real nodes of a crowded machine, a jump of 400 days with one firing key took 23 s under `forget: 4h`, for 14,400 results with a row. With `10m` it took 10 s. One run each. At that rate, the default of 30 days at a slide of a second would take about an hour. Only a feed of changes would cure that.
 - **Every row of the query is shuffled once**, though most are quiet. A query whose rows are already at the right partitions could skip that.
 - **A task that must begin afresh loses its firing keys.** A salvage reads no derived feed.

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Alerts whose answers are worked out by hand. {@link RandomGraphsTest} holds random ones against the reference. */
@@ -177,6 +178,18 @@ class AlertsTest {
         assertThat(grid.results("t", midnight + 1, since + 2 * 86_400))
                 .map(result -> result.get("rows").toString())
                 .containsExactly("[]", "[[\"f\",270," + since + "]]", "[[\"f\",270," + since + "]]", "[]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "its state is stored again at each result", withExceptions = AssertionError.class)
+    void emptyTimeMovesNoRowsWhileAKeyCounts() {
+        start(WATTS, OVERLOAD);
+        assertThat(after("260")).isEqualTo("-");
+
+        grid.advance(T + 20, "meters");
+
+        assertThat(grid.results("t", T + 2, T + 10))
+                .allMatch(result -> result.get("slide_readings").asLong() == 0);
     }
 
     private void start(String sql, String alert) {
