@@ -48,6 +48,7 @@
 - [Retesting the cures, and random graphs on real nodes](retesting-the-cures.md)
 - [A test of MQTT's rounds, silent homes and tombstones](rounds-holds-and-tombstones-tested.md)
 - [The promises, checked by someone who wrote none of the code](the-promises-checked.md)
+- [The promises of 0.4.0, checked](the-promises-of-0.4.0.md)
 - [A flaky test, and looking for others](a-flaky-test.md)
 - [Notices that nobody heard, and a test of three new mechanisms](notices-that-nobody-heard.md)
 - [A second reading of the tests changed since `a82ebbd6`](tests-changed-for-scale-and-upgrades.md)
