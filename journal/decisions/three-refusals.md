@@ -57,3 +57,4 @@ A warm writer with a healthy loop says what it said before, until a send has wai
 | --- | --- | --- |
 | three pauses, twice | 669; 3,122 | 1,701; 941 |
 | three pauses; three kills | 2,048; 1,288 | 655; 2,043, and cut off before its answers were checked |
+| the same, with another seed | 410; 795 | 563; 903 |
