@@ -52,3 +52,4 @@
 - [A flaky test, and looking for others](a-flaky-test.md)
 - [Notices that nobody heard, and a test of three new mechanisms](notices-that-nobody-heard.md)
 - [A second reading of the tests changed since `a82ebbd6`](tests-changed-for-scale-and-upgrades.md)
+- [Every old find, run again](every-old-find-again.md)
