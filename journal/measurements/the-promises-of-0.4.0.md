@@ -10,27 +10,27 @@ Three real nodes, each with its own network and ext4 disk, ran Voltline's manife
 - **Beside it.** 800 MQTT devices, a table that kept changing, and a stream whose manual clock ran through local days and months in three zones.
 - **Truth.** Every row was stored with its verdict. All answers were computed from those, for every row of every result.
 
-| | first | second |
-| --- | --- | --- |
-| commit | `a9817733` | `9db16465` |
-| seconds, readings | 584, 250 million | 348, 149 million |
-| during a rolling upgrade to a patched build | a revision of three tasks, a task started in the past, a kill, an empty disk, a cut, a power loss while a gateway was silent | the same without the kill and the empty disk |
-| outside it | a kill of the controller; a power loss of all nodes | |
-
-| promise | how it was checked | first | second |
+| | first | second | third |
 | --- | --- | --- | --- |
-| A declared sender's readings are saved, backlog included, and none twice | verdicts, by identity | 251 M | 150 M |
-| Resends, conflicts, late and future rows get those verdicts | probes among the readings | 139,000 | 83,000 |
-| Results come in order, and their labels are within the contract | Java subscribers | 4,383 | 2,630 |
-| Rows are the true ones, across revisions and a backfill too | brute force | 115 M | 69 M |
-| Exact quantiles are true | ranks | 2,561 | 1,573 |
-| Approximate ones are within their label | ranks | 518 | 306 |
-| Rows are withheld, never guessed | results with such rows | 6 | 1 |
-| Every node gives the same label, and a result never changes | HTTP subscribers; a last reading | 7,971 | 4,818 |
-| The past is the saved readings | whole replies | 319 | 156 |
-| One-off queries are exact, also over a revised task and local periods | whole replies | 105 | 51 |
-| An MQTT acknowledgement is true | the stream, read back | 387,000 | 233,000 |
-| A node that is cut off stops within 2 s | its subscribers | 1 | 1 |
+| commit | `a9817733` | `9db16465` | `e0f666f9` |
+| seconds, readings | 584, 250 million | 348, 149 million | 277, 119 million |
+| during a rolling upgrade to a patched build | a revision of three tasks, a task started in the past, a kill, an empty disk, a cut, a power loss while a gateway was silent | the same without the kill and the empty disk | the same without the kill, and one node went back and forward again |
+| outside it | a kill of the controller; a power loss of all nodes | | |
+
+| promise | how it was checked | first | second | third |
+| --- | --- | --- | --- | --- |
+| A declared sender's readings are saved, backlog included, and none twice | verdicts, by identity | 251 M | 150 M | 119 M |
+| Resends, conflicts, late and future rows get those verdicts | probes among the readings | 139,000 | 83,000 | 66,000 |
+| Results come in order, and their labels are within the contract | Java subscribers | 4,383 | 2,630 | 2,325 |
+| Rows are the true ones, across revisions and a backfill too | brute force | 115 M | 69 M | 55 M |
+| Exact quantiles are true | ranks | 2,561 | 1,573 | 1,226 |
+| Approximate ones are within their label | ranks | 518 | 306 | 261 |
+| Rows are withheld, never guessed | results with such rows | 6 | 1 | 1 |
+| Every node gives the same label, and a result never changes | HTTP subscribers; a last reading | 7,971 | 4,818 | 4,065 |
+| The past is the saved readings | whole replies | 319 | 156 | 281 |
+| One-off queries are exact, also over a revised task and local periods | whole replies | 105 | 51 | 82 |
+| An MQTT acknowledgement is true | the stream, read back | 387,000 | 233,000 | 206,000 |
+| A node that is cut off stops within 2 s | its subscribers | 1 | 1 | 1 |
 
 **No reading was lost or doubled, and no answer was wrong.** The second record failed on one point: `finalize` got 409 with all members upgraded, because a starved node did not answer just then. So the new level's formats went unused in it. That refusal is safe and says why, and the recorder now asks again.
 
@@ -57,7 +57,7 @@ All on small real clusters.
 
 ## Not covered
 
-- **Delay.** The machine had four or five runnable threads for each core, and a restarted node took 45 to 90 s to serve. A quarter and over a third of the results were labelled `delayed`, and one that was not came 3.1 s past its ceiling. So nothing here shows that an upgrade misses no ceiling.
-- In the large record: going back a release, pauses, alerts, tokens, TLS, and more than three nodes.
+- **Delay.** The machine had up to five runnable threads for each core, and a restarted node took 17 to 90 s to serve. From 13% to 37% of the results were labelled `delayed`, and one that was not came 3.1 s past its ceiling. So nothing here shows that an upgrade misses no ceiling.
+- In the large records: pauses, alerts, tokens, TLS, and more than three nodes.
 - Two lost machines, backups, Kafka, webhooks, exports, `keys: silent`, and the guessing rule for holds.
 - A local day under a wall clock.
