@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.api.NodeAddress;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Part;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.edits.CatalogEdits;
@@ -200,6 +201,22 @@ class ReliefTest {
                 draft, stream.id(), SplitPlan.toReach(stream.partitions(), 12).orElseThrow(), Set.of());
 
         assertThat(surveysUntil(Scene.CALM, () -> !lightened(background))).isEqualTo(150 + 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1, 4", "0.2, 154"})
+    void aMovePutsOffRestoringOnlyWhereThereIsNoRoomForBoth(double cores, int surveys) {
+        backgroundCores = cores;
+        surveysUntil(Scene.STRAINED, () -> lightened(background));
+        draft.put(new NodeAddress("d", "", "", "", ""));
+        Part.placeAll(
+                draft,
+                part -> part.kind() == Part.Kind.PARTITION ? part.placement().startMove("a", "d") : part.placement());
+
+        assertThat(surveysUntil(Scene.CALM, () -> !lightened(background))).isEqualTo(surveys);
+        assertThat(surveysUntil(Scene.CALM, () -> !draft.map().overload().declared()))
+                .isEqualTo(4);
+        assertThat(Part.anyMoving(draft.map())).isTrue();
     }
 
     private int surveysToRestoreBackground() {

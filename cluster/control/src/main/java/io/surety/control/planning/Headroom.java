@@ -41,6 +41,10 @@ final class Headroom {
         return !busyReplicas(this::busyAtWorst, Loads.SHORT).isEmpty();
     }
 
+    boolean hasRoom() {
+        return fits(_ -> 0);
+    }
+
     boolean operatorsLoaded() {
         return parts.stream()
                 .filter(part -> part.started() && part.kind() == Part.Kind.PARTITION)

@@ -33,6 +33,9 @@ final class Relief {
     /** How long moves and splits may put off restoring. A split of a long window outlasts this. */
     private static final int SURVEYS_FOR_LAYOUT = 150;
 
+    /** What a task is taken to cost while its replicas move, over its usual cost. */
+    private static final int MOVING_COST = 2;
+
     private static final int LEAST_CALM_SURVEYS = 4;
     private static final int MOST_CALM_SURVEYS = 256;
     private static final int MOST_COST_FACTOR = 4;
@@ -87,7 +90,7 @@ final class Relief {
         if (degraded != null) {
             returnQuality(draft, degraded, headroom.affordsQuality(degraded, unrelieved), shortfall, nowMs);
         } else if (overload.declared()) {
-            restore(draft, headroom, unrelieved.isEmpty() && !waitsForLayout(draft.map()), nowMs);
+            restore(draft, headroom, unrelieved.isEmpty() && !waitsForLayout(draft.map(), headroom), nowMs);
         }
     }
 
@@ -225,9 +228,16 @@ final class Relief {
         }
     }
 
-    /** Moves and splits load every task's window once more. With all replicas computing, that brings the overload back. */
-    private boolean waitsForLayout(ClusterMap map) {
-        boolean changing = Part.anyMoving(map) || map.streams().stream().anyMatch(StreamEntry::splitting);
+    /**
+     * Moves and splits load every task's window once more. With all replicas computing, that brings the overload back. But
+     * filling a new node can take minutes, so moves are not awaited where there is room for them too.
+     */
+    private boolean waitsForLayout(ClusterMap map, Headroom headroom) {
+        TaskEntry next = strongest(map, map.overload().lightened());
+        boolean roomForMoves =
+                next == null ? headroom.hasRoom() : headroom.affordsAllReplicas(next, MOVING_COST * costFactor);
+        boolean changing =
+                (Part.anyMoving(map) && !roomForMoves) || map.streams().stream().anyMatch(StreamEntry::splitting);
         return changing && surveysGivenToLayout++ < SURVEYS_FOR_LAYOUT;
     }
 
