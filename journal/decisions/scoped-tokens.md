@@ -39,7 +39,7 @@ What is left: `coverage` and `rank_error` are figures of the fleet, and stay, si
 
 They are a list in the cluster's map, which travels as patches. A Raft group of their own would have kept the map small, but needed a second lease. In the map, a change is a change to the catalog, and the catalog's lease already gives the promise: once it is answered, a node either has it or knows that it may not. Such a node answers 503, and never 401, or a client with a new token would give up for good. Only tokens with the prefix `surety_` wait for that, so a wrong old-style token gets its 401 as before.
 
-A restore drops them, as does a return that `seal.broken` declares: neither can know what was revoked since. Directories that go back undeclared bring their tokens with them, and a removal of most control nodes can lose the last revocations. Revoking everything at such a removal would lock a whole fleet out during its worst hour, so the manual says to check the list.
+A restore drops them, as does a return that `seal.broken` declares: neither can know what was revoked since. So does a removal after which most control nodes are gone or empty. At first that kept them, so as not to lock a whole fleet out during its worst hour, but then an answered revocation could be undone. The rule is narrower than the one for doubts, which also counts a log that is only doubted: by that, a power cut that one node of three does not survive would cost every device its token. So directories that go back undeclared, or are partly refilled, still bring their tokens with them.
 
 A request to issue takes its own ticket. With the client's, a repeated call would get the first one's receipt, and a second secret that nobody stored.
 

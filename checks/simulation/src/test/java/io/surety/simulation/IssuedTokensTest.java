@@ -110,6 +110,45 @@ class IssuedTokensTest {
     }
 
     @Test
+    void aRevocationThatOnlyTwoLostDisksHeldStillHolds() {
+        issue(cluster, 0, "revoked");
+        simulation.runFor(2_000);
+        simulation.network().isolate(cluster.machine(2).address());
+        simulation.runFor(2_000);
+        revoke(0, "revoked", ticket(0));
+        cluster.machine(0).kill();
+        cluster.machine(1).kill();
+        cluster.machine(1).disk().wipe();
+        simulation.network().healAll();
+        assertThat(namesAt(2)).containsExactly("revoked");
+
+        startOneAndRemoveZero();
+
+        assertThat(namesAt(1)).isEmpty();
+        assertThat(namesAt(2)).isEmpty();
+        issue(cluster, 2, "new");
+        assertThat(namesAt(1)).containsExactly("new");
+    }
+
+    @Test
+    void tokensOutlastTheRemovalOfOneNodeBesideACrash() {
+        issue(cluster, 0, "a");
+        cluster.machine(0).kill();
+        cluster.machine(1).kill();
+
+        startOneAndRemoveZero();
+
+        assertThat(namesAt(2)).containsExactly("a");
+    }
+
+    private void startOneAndRemoveZero() {
+        cluster.restart(1);
+        simulation.runFor(TwoLostNodes.REMOVAL_AFTER_SECONDS * 1_000L);
+        simulation.await(cluster.gateway(2).removeNode(cluster.id(0)));
+        cluster.awaitServing();
+    }
+
+    @Test
     void onlyATaskWhoseKeyIsItsStreamsOwnIsByOwnKey() {
         String second = "TUMBLE(TABLE meters, DESCRIPTOR(ts), INTERVAL '1' SECOND)";
         String joined = second + " AS r JOIN homes FOR SYSTEM_TIME AS OF r.ts AS h ON r.home = h.home";

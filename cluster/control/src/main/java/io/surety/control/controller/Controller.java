@@ -348,7 +348,7 @@ public final class Controller {
             draft.resume(links.peers().generation().value(), false);
             if (replica.returnIsDeclared()) {
                 SideGroup.note(draft, SideGroup.Setback.DECLARED_RETURN, _ -> true);
-                TokenEdits.revokeAll(draft);
+                TokenEdits.revokeAll(draft, "the directories have gone back");
             }
         }
         return draft;

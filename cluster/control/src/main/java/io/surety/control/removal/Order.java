@@ -3,10 +3,12 @@ package io.surety.control.removal;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Part;
 import io.surety.control.catalog.edits.WebhookEdits;
 import io.surety.control.catalog.recovery.CarriedMap;
 import io.surety.control.catalog.recovery.Mending;
 import io.surety.control.catalog.requests.NodeEdits;
+import io.surety.control.catalog.requests.TokenEdits;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -31,8 +33,14 @@ public record Order(List<String> nodes, ControlState newest, List<String> emptie
 
     /** The first change that the control group makes to the state in its log. Nothing can refuse it any more. */
     public ControlState applyTo(ControlState logged, long nowMs, long random) {
-        Draft draft = CarriedMap.draft(
-                logged, newest, Stream.concat(nodes.stream(), emptied.stream()).toList(), losing, nowMs);
+        List<String> lost = Stream.concat(nodes.stream(), emptied.stream()).toList();
+        Draft draft = CarriedMap.draft(logged, newest, lost, losing, nowMs);
+        // A log that is only doubted, as after a crash, is no reason to lock a whole fleet out.
+        List<String> control = draft.map().control().replicas();
+        if (losing.contains(Part.CONTROL)
+                && 2 * control.stream().filter(lost::contains).count() > control.size()) {
+            TokenEdits.revokeAll(draft, "most control nodes' disks were lost");
+        }
         NodeEdits.strikeOff(draft, nodes);
         Mending.beginRecovery(draft, nodes, losing, newest.version());
         draft.resume(random, true);

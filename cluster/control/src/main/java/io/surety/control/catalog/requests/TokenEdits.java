@@ -58,11 +58,11 @@ public final class TokenEdits {
         });
     }
 
-    /** For a cluster that has gone back, and cannot know which were revoked since. */
-    public static void revokeAll(Draft draft) {
+    /** For a cluster that may have gone back, and cannot know which were revoked since. */
+    public static void revokeAll(Draft draft, String cause) {
         if (!draft.map().tokens().isEmpty()) {
             draft.putTokens(List.of());
-            draft.record("revoked all issued tokens", "the directories have gone back");
+            draft.record("revoked all issued tokens", cause);
         }
     }
 
