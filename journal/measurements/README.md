@@ -53,3 +53,4 @@
 - [Notices that nobody heard, and a test of three new mechanisms](notices-that-nobody-heard.md)
 - [A second reading of the tests changed since `a82ebbd6`](tests-changed-for-scale-and-upgrades.md)
 - [Every old find, run again](every-old-find-again.md)
+- [A second reading of what changed since `9966a51a`](tests-changed-for-the-release.md)
