@@ -17,7 +17,7 @@ No assertion, limit or seed was weakened.
 | `ArchitectureTest` | `kafka` may use `text` in place of `server`, which is stricter. |
 | The others | They only gain cases, or follow a constructor. |
 
-The new tests on real time poll, or sleep for a least time, and judge no delay. `StarvedWriterTest` passed three times beside six busy loops on four cores. `ScopedTokensTest` passed in 60 s on four cores. Beside those loops its build and run were cut off after 225 s, which shows nothing either way. `StreamWriterTest` passed once, with no added load. The browser's test was only read.
+The new tests on real time poll, or sleep for a least time, and judge no delay. `StarvedWriterTest` passed three times beside six busy loops on four cores. `ScopedTokensTest` passed in 60 s on four cores. It passed in 95 s beside four such loops. Beside six loops and the other test, a build and run of it were cut off after 225 s, with no verdict. `StreamWriterTest` passed once, with no added load. The browser's test was only read.
 
 ## CI
 
