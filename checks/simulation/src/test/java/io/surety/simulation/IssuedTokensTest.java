@@ -9,6 +9,7 @@ import io.surety.api.IssuedToken;
 import io.surety.api.Ticket;
 import io.surety.api.TokenScope;
 import io.surety.api.Tokens;
+import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.Simulation;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IssuedTokensTest {
     private static final TokenScope SCOPE = new TokenScope(List.of("bill_*"), List.of(), List.of(), "17");
@@ -128,6 +130,25 @@ class IssuedTokensTest {
         assertThat(namesAt(2)).isEmpty();
         issue(cluster, 2, "new");
         assertThat(namesAt(1)).containsExactly("new");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an old directory looks like one that crashed", withExceptions = AssertionError.class)
+    void soDoesOneThatASurvivorLostWithAnOldDirectory() {
+        issue(cluster, 0, "revoked");
+        simulation.runFor(2_000);
+        simulation.network().isolate(cluster.machine(2).address());
+        simulation.runFor(2_000);
+        SimulatedDisk.Copy old = cluster.machine(1).disk().copy();
+        revoke(0, "revoked", ticket(0));
+        cluster.machine(0).kill();
+        cluster.machine(1).kill();
+        cluster.machine(1).disk().restore(old);
+        simulation.network().healAll();
+
+        startOneAndRemoveZero();
+
+        assertThat(namesAt(2)).isEmpty();
     }
 
     @Test
