@@ -2,6 +2,7 @@
 
 ## Speed and scale
 
+- [The figures of 0.4.0](the-figures-of-0.4.0.md)
 - [The first work on uneven fleets, measured](uneven-fleets-measured.md)
 - [What the cures of 0.4.0 cost the main job](what-the-cures-cost.md)
 - [A benchmark of uneven fleets](the-uneven-benchmark.md)
