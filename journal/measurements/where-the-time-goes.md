@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Twenty million plugs of `wild` do not run on six two-core nodes: the cores are full at 11 million. Eight million run, and a quiet second takes 203 ms where the limit is about 20. But they miss 500 ms after every kind of event, by 3 to 19 s. [Four million](#four-million-plugs-through-events) come close: the worst result through every event was 754 ms. No fleet has yet been shown to keep 500 ms there.**
+**Twenty million plugs of `wild` do not run on six two-core nodes: the cores are full at 11 million. Eight million run, and a quiet second takes 203 ms where the limit is about 20. But they miss 500 ms after every kind of event, by 3 to 19 s. [Four million](#four-million-plugs-through-events) come close: the worst result through every event was 754 ms. No fleet has yet been shown to keep 500 ms there, and [a longer series](the-whole-series.md) did far worse.**
 
 ## The questions
 
