@@ -60,6 +60,8 @@ A killed node served 14 to 28 s after its start, and an emptied one, with 2 GB t
 A batch with a late reading is judged against that reading's block, to tell a repeat from a new one. A leader that lacks the block [tells the sender to ask again](../decisions/voting-before-filling.md), for the whole batch. The seconds are then held for a sender that is being refused. The last of those steps is my reading of the status, and none was reproduced.
 It needs a straggler from before the return, and a slow copy. In A the zone served after 24 and 29 s, and nothing stalled. The same may follow an emptied disk.
 
+`ReturningLeaderTest` has since reproduced the lead and the refused batch, though not the hold. My first two tries passed: one killed the node, and one kept so long a log that no snapshot was needed. A restarted node is cold until it has all its history, and is not handed the lead. But `Member.warmUp` runs once, so a node that was only cut off stays warm, whatever it then lacks.
+
 Either of two changes should cure it: hand the lead only to a replica that holds the blocks that a batch can ask for, or copy the newest blocks first.
 
 ## The refusals
