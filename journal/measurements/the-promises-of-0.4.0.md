@@ -61,3 +61,7 @@ All on small real clusters.
 - In the large records: pauses, alerts, tokens, TLS, and more than three nodes.
 - Two lost machines, backups, Kafka, webhooks, exports, `keys: silent`, and the guessing rule for holds.
 - A local day under a wall clock.
+
+## On the final code
+
+A fourth record, at `ef4d404f` with seed 19115, had no breach: 107 million readings in 250 s, through a rolling upgrade, a cut, a silent gateway and a power loss. The machine was crowded, so six of its planned steps were left out for time, and a quarter of its results were `delayed`. One that was not so labelled reached its subscriber 1.3 s past its ceiling.
