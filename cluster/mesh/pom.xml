@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.surety</groupId>
     <artifactId>surety</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 

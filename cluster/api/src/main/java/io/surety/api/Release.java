@@ -10,8 +10,11 @@ public record Release(String name, int oldestLevel, int level) {
     /** That of 0.4.0, and of any data from before it. */
     public static final int FIRST_LEVEL = 1;
 
-    public static final int OLDEST_LEVEL = 1;
-    public static final int LEVEL = 1;
+    /** That of 0.4.1. */
+    public static final int SECOND_LEVEL = 2;
+
+    public static final int OLDEST_LEVEL = FIRST_LEVEL;
+    public static final int LEVEL = SECOND_LEVEL;
 
     /** This build, where it is not run from a release's jars. */
     public static final Release UNNAMED = named("unnamed");
