@@ -94,4 +94,5 @@ test("a customer's token opens only its own rows, until it is revoked", async ()
   assert.doesNotMatch(await page.locator("main").textContent(), /5252|by_plug|undefined|Cannot /);
   await asAdmin("DELETE", `tokens/home${attempt}`);
   await see("#complaint", "not a token of this cluster");
+  assert.doesNotMatch(await page.locator("main").textContent(), /4141|by_home/, "the next token would uncover these");
 });

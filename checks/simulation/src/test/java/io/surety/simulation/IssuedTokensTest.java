@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IssuedTokensTest {
-    private static final TokenScope SCOPE = new TokenScope(List.of("bill_*"), List.of(), List.of(), "17");
+    private static final TokenScope SCOPE = new TokenScope(List.of("bill_*"), List.of(), List.of(), null, null);
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
     private final Simulation simulation = cluster.simulation();
@@ -220,7 +220,7 @@ class IssuedTokensTest {
         assertThat(manifest.tasks().stream()
                         .map(TaskDefinition::name)
                         .sorted()
-                        .filter(task -> known(0).idIfByOwnKey(task).isPresent()))
+                        .filter(task -> known(0).idIfByOwnKey(task, SCOPE).isPresent()))
                 .containsExactly(
                         "own_alert",
                         "own_joined",
@@ -241,7 +241,7 @@ class IssuedTokensTest {
 
     @Test
     void aPatternMatchesWholeNames() {
-        TokenScope scope = new TokenScope(List.of("bill_*", "a*b*a", "x"), List.of("*"), List.of(), null);
+        TokenScope scope = new TokenScope(List.of("bill_*", "a*b*a", "x"), List.of("*"), List.of(), null, null);
         assertThat(List.of("bill_", "bill_x", "aba", "a_bb_a", "x")).allMatch(scope::reads);
         assertThat(List.of("bill", "my_bill_x", "Bill_x", "ab", "aa", "abab", "xx", ""))
                 .noneMatch(scope::reads);

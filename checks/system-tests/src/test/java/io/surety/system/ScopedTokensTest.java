@@ -408,6 +408,22 @@ class ScopedTokensTest {
     }
 
     @Test
+    void aKeyIsOnlyThatOfItsOwnStreams() throws Exception {
+        issue("table", "'read': ['*'], 'ingest': ['*'], 'key': 17, 'key_of': ['homes']");
+
+        assertThat(get("table", "/v1/streams/homes/rows")).contains("\"home\":17");
+        assertThat(get("table", "/v1/streams/meters/readings?from=" + START + "&until=" + (START + 1)))
+                .contains("forbidden");
+        assertThat(get("table", "/v1/tasks/bill_homes/results?limit=1")).contains("not_found");
+        assertThat(post("table", "/v1/streams/meters/readings", "ts,home,plug,load\n1,17,1,1"))
+                .contains("forbidden");
+        for (String listing : List.of("/v1/status", "/v1/manifest")) {
+            assertThat(get("table", listing)).contains("homes").doesNotContain("meters", "bill_homes");
+        }
+        assertThat(get("admin", "/v1/tokens")).contains("\"key_of\":[\"homes\",\"meters\"]");
+    }
+
+    @Test
     void aTeamBuildsOnlyOnWhatItMayRead() throws Exception {
         assertThat(post("team", "/v1/apply", task("team_x", "hush_stream")).replace("hush_stream", "none_stream"))
                 .contains("forbidden")
@@ -605,6 +621,10 @@ class ScopedTokensTest {
                 "{'name': 'x', 'read': ['a.*']}",
                 "{'name': 'x', 'key': null}",
                 "{'name': 'x', 'key': ''}",
+                "{'name': 'x', 'key': 1, 'read': ['*']}",
+                "{'name': 'x', 'key': 1, 'key_of': ['met*']}",
+                "{'name': 'x', 'key': 1, 'key_of': []}",
+                "{'name': 'x', 'key_of': ['meters']}",
                 "{'name': 'x', 'key': 1.5}",
                 "{'name': 'x', 'key': 1, 'apply': ['*']}",
                 "{'name': 'x', 'expires': 30}",

@@ -17,6 +17,10 @@ public record IssuedToken(
         long version,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiresMs) {
 
+    public IssuedToken withScope(TokenScope other) {
+        return new IssuedToken(name, hash, other, version, expiresMs);
+    }
+
     public boolean hasExpiredAt(long clusterTimeMs) {
         return expiresMs != null && expiresMs <= clusterTimeMs;
     }

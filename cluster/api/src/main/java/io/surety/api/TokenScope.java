@@ -11,20 +11,32 @@ import org.jspecify.annotations.Nullable;
  * What an issued token may do. The lists hold patterns that match whole names, with {@code *} as the only wildcard.
  *
  * @param key as text, the one value of the first key column that it is confined to
+ * @param keyOf the streams and tables whose first key column that is; null if there is no key, or until the controller has
+ *     fixed them, which it does from level 2
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record TokenScope(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> read,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> ingest,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> apply,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String key) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String key,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> keyOf) {
+
+    public TokenScope withKeyOf(List<String> streams) {
+        return new TokenScope(read, ingest, apply, key, streams);
+    }
+
+    /** Whether a stream's key with its value is its own, if it has one. */
+    public boolean hasKeyOf(String stream) {
+        return keyOf == null || keyOf.contains(stream);
+    }
 
     public boolean reads(String name) {
         return anyMatches(read, name);
     }
 
     public boolean sends(String name) {
-        return anyMatches(ingest, name);
+        return anyMatches(ingest, name) && hasKeyOf(name);
     }
 
     public boolean applies(String name) {

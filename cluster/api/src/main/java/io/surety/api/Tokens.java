@@ -29,8 +29,8 @@ public interface Tokens {
         /** Those of all streams, tasks and webhooks. */
         Set<String> names();
 
-        /** A task's id, if each revision's first key column is a stream's own, unchanged. */
-        OptionalLong idIfByOwnKey(String task);
+        /** A task's id, if all its rows have the first key column of the scope's streams, unchanged. */
+        OptionalLong idIfByOwnKey(String task, TokenScope scope);
     }
 
     /** Costs next to nothing. Null until this node belongs to a cluster. */

@@ -11,6 +11,8 @@ const COMPLAINTS = {
   forbidden: "That token may only send readings. Use the read token.",
 };
 
+const COMPLAINT_STORED_AS = "surety-complaint";
+
 export const signedOut = () => !form.hidden;
 
 function showForm(shown) {
@@ -23,15 +25,26 @@ function showForm(shown) {
 export function askForToken(failure) {
   if (failure.error !== "unauthorized" && !(failure.error === "forbidden" && token())) return false;
   if (!signedOut()) {
-    show("complaint", token() ? COMPLAINTS[failure.error] : "");
-    setToken(null);
     showForm(true);
-    form.elements.token.focus();
+    if (token()) forgetAll(COMPLAINTS[failure.error]);
+    else form.elements.token.focus();
   }
   return true;
 }
 
+/** Only a new page is sure to hold nothing that the token was shown, or that its holder typed or chose. */
+function forgetAll(complaint) {
+  setToken(null);
+  sessionStorage.setItem(COMPLAINT_STORED_AS, complaint);
+  for (const each of document.forms) each.reset();
+  form.inert = true;
+  history.replaceState(null, "", location.pathname);
+  location.reload();
+}
+
 export function onSignIn(action) {
+  show("complaint", sessionStorage.getItem(COMPLAINT_STORED_AS) ?? "");
+  sessionStorage.removeItem(COMPLAINT_STORED_AS);
   showForm(false);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
@@ -41,8 +54,5 @@ export function onSignIn(action) {
     showForm(false);
     action();
   });
-  signOut.addEventListener("click", () => {
-    setToken(null);
-    location.reload();
-  });
+  signOut.addEventListener("click", () => forgetAll(""));
 }

@@ -58,6 +58,14 @@ final class TokenCommand {
         @Nullable
         String key;
 
+        @Option(
+                names = "--key-of",
+                paramLabel = "STREAM",
+                split = ",",
+                description =
+                        "The streams and tables whose key that is. Needed only if the other options leave it in doubt.")
+        List<String> keyOf = new ArrayList<>();
+
         @Option(names = "--expires", paramLabel = "DURATION", description = "Such as 30d. Default: never.")
         @Nullable
         String expires;
@@ -72,6 +80,9 @@ final class TokenCommand {
             ingest.forEach(order.putArray("ingest")::add);
             apply.forEach(order.putArray("apply")::add);
             Optional.ofNullable(key).ifPresent(value -> order.put("key", value));
+            if (!keyOf.isEmpty()) {
+                keyOf.forEach(order.putArray("key_of")::add);
+            }
             Optional.ofNullable(expires).ifPresent(value -> order.put("expires", value));
             String reply = cluster.api().post(TOKENS, "application/json", order.toString());
             System.out.println(Json.MAPPER.readTree(reply).path("token").asString());
@@ -86,7 +97,7 @@ final class TokenCommand {
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            Table table = new Table("token", "read", "ingest", "apply", "key", "expires");
+            Table table = new Table("token", "read", "ingest", "apply", "key", "key of", "expires");
             for (JsonNode token :
                     Json.MAPPER.readTree(cluster.api().get(TOKENS)).path("tokens")) {
                 table.add(
@@ -95,6 +106,7 @@ final class TokenCommand {
                         joined(token.path("ingest")),
                         joined(token.path("apply")),
                         token.has("key") ? token.path("key").asString() : null,
+                        joined(token.path("key_of")),
                         token.has("expires_at")
                                 ? Instant.ofEpochSecond(
                                         token.path("expires_at").decimalValue().longValue())

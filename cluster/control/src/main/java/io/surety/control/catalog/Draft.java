@@ -296,8 +296,11 @@ public final class Draft {
         redundancy = wanted;
     }
 
-    public void raiseLevel(int reached) {
+    /** Returns whether it was lower. */
+    public boolean raiseLevel(int reached) {
+        boolean rises = reached > level;
         level = Math.max(level, reached);
+        return rises;
     }
 
     public Attendance attendance() {

@@ -24,6 +24,7 @@ import io.surety.control.planning.KeyRoom;
 import io.surety.control.planning.Loads;
 import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;
+import io.surety.control.view.Upgrades;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.load.BackgroundPace;
 import io.surety.mesh.Async;
@@ -340,7 +341,7 @@ public final class Controller {
     private Draft draftAt(long nowMs) {
         Draft draft = new Draft(replica.state(), nowMs);
         // That of a new or restored cluster, or one whose commit a removal gave up.
-        draft.raiseLevel(links.peers().level().value());
+        Upgrades.reach(draft, links.peers().level().value());
         if (isResumptionDue()) {
             if (replica.followsAStopOfAll()) {
                 Doubts.noteStop(draft, replica.returnIsDeclared());

@@ -4,6 +4,7 @@ import io.surety.api.NodeAddress;
 import io.surety.api.Release;
 import io.surety.api.UpgradeStatus;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.requests.TokenEdits;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Links;
@@ -40,8 +41,15 @@ public final class Upgrades {
                     throw refusal("node " + node.id() + " has only just started");
                 }
             }
-            draft.raiseLevel(level);
+            reach(draft, level);
             draft.record("finalized the upgrade to level " + level, "requested");
+        }
+    }
+
+    /** Raises the map's level, with what must change in the same commit. */
+    public static void reach(Draft draft, int level) {
+        if (draft.raiseLevel(level)) {
+            TokenEdits.bindKeys(draft);
         }
     }
 

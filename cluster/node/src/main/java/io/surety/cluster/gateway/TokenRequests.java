@@ -1,23 +1,24 @@
 package io.surety.cluster.gateway;
 
 import io.surety.api.IssuedToken;
+import io.surety.api.Release;
 import io.surety.api.StreamsView;
 import io.surety.api.Ticket;
+import io.surety.api.TokenScope;
 import io.surety.api.Tokens;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.TokenCalls;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.OwnKeys;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
-import io.surety.control.catalog.VertexEntry;
 import io.surety.control.catalog.WebhookEntry;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
-import io.surety.query.manifest.OwnKeys;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -53,16 +54,10 @@ public record TokenRequests(Loop loop, @Nullable NodeServices node, Supplier<Cli
         }
 
         @Override
-        public OptionalLong idIfByOwnKey(String task) {
+        public OptionalLong idIfByOwnKey(String task, TokenScope scope) {
             ClusterMap map = state.map();
-            OwnKeys keys = new OwnKeys(
-                    name -> map.stream(name).map(StreamEntry::definition),
-                    name -> map.vertex(name).map(VertexEntry::vertex),
-                    name -> map.tasks().stream()
-                            .filter(revision -> revision.name().equals(name))
-                            .map(TaskEntry::definition)
-                            .toList());
-            return keys.lead(task)
+            Set<String> streams = new OwnKeys(map).streamsOf(task);
+            return !streams.isEmpty() && streams.stream().allMatch(scope::hasKeyOf)
                     ? OptionalLong.of(map.task(task).orElseThrow().taskId())
                     : OptionalLong.empty();
         }
@@ -83,12 +78,22 @@ public record TokenRequests(Loop loop, @Nullable NodeServices node, Supplier<Cli
 
     @Override
     public CompletableFuture<IssuedToken> issue(Order order, Ticket ticket) {
-        return Async.call(loop, () -> requests.get().issueToken(order, ticket))
+        return Async.call(loop, () -> {
+                    ClientRequests serving = requests.get();
+                    if (order.scope().keyOf() != null && level() < Release.SECOND_LEVEL) {
+                        throw new SuretyException(ErrorCode.CONFLICT, "key_of needs `surety upgrade finalize` first");
+                    }
+                    return serving.issueToken(order, ticket);
+                })
                 .thenApply(state -> state.map().tokens().reversed().stream()
                         .filter(token -> token.hash().equals(order.hash()))
                         .findFirst()
                         .orElseThrow(() -> new SuretyException(
                                 ErrorCode.CONFLICT, "token " + order.name() + " has already ended")));
+    }
+
+    private int level() {
+        return node == null ? 0 : node.links().peers().level().value();
     }
 
     @Override

@@ -12,6 +12,7 @@ public enum Reach {
     ANY,
     READ_SOME,
     READ_NAME,
+    READ_STREAM,
     /** A query can mix the rows of all keys. */
     QUERY,
     SEND_SOME,
@@ -27,6 +28,7 @@ public enum Reach {
             case ANY -> true;
             case READ_SOME -> !scope.read().isEmpty();
             case READ_NAME -> scope.reads(name);
+            case READ_STREAM -> scope.reads(name) && scope.hasKeyOf(name);
             case QUERY -> !scope.read().isEmpty() && scope.key() == null;
             case SEND_SOME -> !scope.ingest().isEmpty();
             case SEND_NAME -> scope.sends(name);
@@ -51,7 +53,7 @@ public enum Reach {
         return switch (this) {
             case NONE, ANY -> "from the cluster's secrets, and not an issued one";
             case READ_SOME -> "that may read";
-            case READ_NAME -> "that may read " + name;
+            case READ_NAME, READ_STREAM -> "that may read " + name;
             case QUERY -> "that may read every key";
             case SEND_SOME -> "that may send readings";
             case SEND_NAME -> "that may send to " + name;

@@ -258,18 +258,18 @@ record ScopedGateway(MeteredGateway node, ScopedCaller caller) implements Gatewa
     }
 
     private long idByOwnKey(String task) {
-        return caller.known().idIfByOwnKey(task).orElseThrow(() -> noTask(task));
+        return caller.known().idIfByOwnKey(task, scope()).orElseThrow(() -> noTask(task));
     }
 
     private static SuretyException noTask(String task) {
         return new SuretyException(
-                ErrorCode.NOT_FOUND, "there is no task " + task + " whose rows are by its stream's first key column");
+                ErrorCode.NOT_FOUND, "there is no task " + task + " whose rows are by this token's key column");
     }
 
     @Override
     public CompletableFuture<PastLines> read(String stream, PastQuery query) {
         String key = scope().key();
-        return call(Reach.READ_NAME, stream, () -> {
+        return call(Reach.READ_STREAM, stream, () -> {
                     List<String> own = key == null ? query.key() : new OneKey(key).narrow(query.key());
                     return node.read(
                             stream,

@@ -56,9 +56,14 @@ final class Sight {
         hidden = known.names().stream().filter(name -> !scope.names(name)).collect(Collectors.toSet());
     }
 
+    private boolean seesStream(String name) {
+        return scope.names(name) && scope.hasKeyOf(name);
+    }
+
     private boolean seesTask(String name) {
         return scope.applies(name)
-                || (scope.reads(name) && (everyKey || known.idIfByOwnKey(name).isPresent()));
+                || (scope.reads(name)
+                        && (everyKey || known.idIfByOwnKey(name, scope).isPresent()));
     }
 
     /** Causes quote values. */
@@ -101,7 +106,7 @@ final class Sight {
     Manifest of(Manifest whole) {
         return new Manifest(
                 whole.streams().stream()
-                        .filter(stream -> scope.names(stream.name()))
+                        .filter(stream -> seesStream(stream.name()))
                         .map(stream -> everyKey ? stream : stream.withoutMappings())
                         .toList(),
                 whole.tasks().stream()
@@ -138,7 +143,7 @@ final class Sight {
                 status.controller(),
                 status.nodes(),
                 status.streams().stream()
-                        .filter(stream -> scope.names(stream.name()))
+                        .filter(stream -> seesStream(stream.name()))
                         .map(this::of)
                         .toList(),
                 status.tasks().stream()
@@ -180,7 +185,7 @@ final class Sight {
                 task.results(),
                 task.id(),
                 task.inputs().stream()
-                        .filter(input -> input.task() == null ? scope.names(input.name()) : seesTask(input.name()))
+                        .filter(input -> input.task() == null ? seesStream(input.name()) : seesTask(input.name()))
                         .map(this::of)
                         .toList(),
                 task.revision(),

@@ -28,7 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Issues, lists and revokes tokens. */
 record TokenCalls(Gateway gateway, Executor worker) {
     private static final Logger LOG = LoggerFactory.getLogger(TokenCalls.class);
-    private static final List<String> FIELDS = List.of("name", "read", "ingest", "apply", "key", "expires");
+    private static final List<String> FIELDS = List.of("name", "read", "ingest", "apply", "key", "key_of", "expires");
     private static final Pattern NAME = Pattern.compile("\\w[\\w.@-]{0,63}");
     private static final Pattern NAMES = Pattern.compile("[\\w*-]{1,64}");
     private static final int MAX_PATTERNS = 64;
@@ -51,8 +51,8 @@ record TokenCalls(Gateway gateway, Executor worker) {
             throw Parameters.bad(
                     "name must be 1 to 64 letters, digits, '_', '-', '.' or '@', and not start with the last three");
         }
-        TokenScope scope =
-                new TokenScope(patterns(body, "read"), patterns(body, "ingest"), patterns(body, "apply"), keyIn(body));
+        TokenScope scope = new TokenScope(
+                patterns(body, "read"), patterns(body, "ingest"), patterns(body, "apply"), keyIn(body), keyOfIn(body));
         if (scope.key() != null && !scope.apply().isEmpty()) {
             throw Parameters.bad("a token with a key cannot have apply, since a task reads all keys");
         }
@@ -97,6 +97,10 @@ record TokenCalls(Gateway gateway, Executor worker) {
         } else if (key != null) {
             shown.put("key", key);
         }
+        List<String> keyOf = token.scope().keyOf();
+        if (keyOf != null) {
+            keyOf.forEach(shown.putArray("key_of")::add);
+        }
         Long expiresMs = token.expiresMs();
         return expiresMs == null ? shown : shown.put("expires_at", BigDecimal.valueOf(expiresMs, 3));
     }
@@ -126,6 +130,18 @@ record TokenCalls(Gateway gateway, Executor worker) {
             throw Parameters.bad("key must be one value of a first key column: a whole number of 64 bits, or a text");
         }
         return text;
+    }
+
+    /** A pattern would take in later streams, whose keys may mean something else. */
+    private static @Nullable List<String> keyOfIn(JsonNode body) {
+        if (!body.has("key_of")) {
+            return null;
+        }
+        List<String> streams = patterns(body, "key_of");
+        if (!body.has("key") || streams.isEmpty() || streams.stream().anyMatch(name -> name.contains("*"))) {
+            throw Parameters.bad("key_of needs a key, and the whole names of the streams and tables that have it");
+        }
+        return streams;
     }
 
     private static @Nullable Long lifeMsIn(JsonNode body) {

@@ -1,8 +1,10 @@
 package io.surety.control.catalog.edits;
 
+import io.surety.api.Release;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.Graph;
+import io.surety.control.catalog.OwnKeys;
 import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.Standing;
 import io.surety.control.catalog.StreamEntry;
@@ -134,7 +136,7 @@ public final class RevisionEdits {
                         .isEmpty()) {
             return false;
         }
-        gone.forEach(each -> CatalogEdits.removeTask(draft, each));
+        gone.forEach(each -> delete(draft, each.id()));
         InnerEdits.settle(draft);
         draft.record("gave up the results of " + revision.name() + " through revision " + revision.revision(), cause);
         return true;
@@ -226,12 +228,26 @@ public final class RevisionEdits {
         boolean expired = oldest.retired()
                 && draft.markOf(FeedId.results(oldest.id())).floor()
                         >= oldest.bounds().end();
-        if (expired) {
-            CatalogEdits.removeTask(draft, oldest);
-            draft.record(
-                    "deleted revision " + oldest.revision() + " of task " + oldest.name(), "its results have expired");
+        if (!expired || !canDelete(draft, oldest)) {
+            return false;
         }
-        return expired;
+        delete(draft, oldest.id());
+        draft.record("deleted revision " + oldest.revision() + " of task " + oldest.name(), "its results have expired");
+        return true;
+    }
+
+    /** Level 1 cannot store how a deleted revision was keyed. */
+    private static boolean canDelete(Draft draft, TaskEntry oldest) {
+        return draft.map().level() >= Release.SECOND_LEVEL
+                || new OwnKeys(draft.map()).heirOf(oldest).place().formerKeys() == null;
+    }
+
+    private static void delete(Draft draft, long oldestId) {
+        TaskEntry oldest = draft.map().task(oldestId).orElseThrow();
+        if (draft.map().level() >= Release.SECOND_LEVEL) {
+            draft.put(new OwnKeys(draft.map()).heirOf(oldest));
+        }
+        CatalogEdits.removeTask(draft, oldest);
     }
 
     private static String clockOf(StreamEntry stream) {

@@ -1,6 +1,8 @@
 package io.surety.control.catalog.requests;
 
+import io.surety.api.Applied;
 import io.surety.api.IssuedToken;
+import io.surety.api.Release;
 import io.surety.api.TokenScope;
 import io.surety.api.Tokens;
 import io.surety.control.catalog.Draft;
@@ -9,6 +11,9 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Issues and revokes tokens. Each change also drops those that have expired. */
 public final class TokenEdits {
@@ -27,7 +32,11 @@ public final class TokenEdits {
                         + " already. Its secret cannot be shown again: if that was lost, revoke it first");
             }
             Long expiresMs = order.lifeMs() == null ? null : draft.clusterTimeMs() + order.lifeMs();
-            tokens.add(new IssuedToken(order.name(), order.hash(), order.scope(), draft.version(), expiresMs));
+            TokenScope scope = order.scope();
+            if (lacksKeyOf(scope) && draft.map().level() >= Release.SECOND_LEVEL) {
+                scope = scope.withKeyOf(new KeyStreams(draft.map()).ofNew(scope));
+            }
+            tokens.add(new IssuedToken(order.name(), order.hash(), scope, draft.version(), expiresMs));
             if (tokens.size() > MAX_TOKENS
                     || tokens.stream()
                                     .mapToLong(token -> charsOf(token.scope()))
@@ -58,6 +67,43 @@ public final class TokenEdits {
         });
     }
 
+    /** Fixes the streams of every key that was issued at level 1. */
+    public static void bindKeys(Draft draft) {
+        if (draft.map().tokens().stream().noneMatch(token -> lacksKeyOf(token.scope()))) {
+            return;
+        }
+        KeyStreams streams = new KeyStreams(draft.map());
+        List<IssuedToken> tokens = liveIn(draft);
+        tokens.replaceAll(token -> lacksKeyOf(token.scope())
+                ? token.withScope(token.scope().withKeyOf(streams.ofStored(token.scope(), createdAfter(draft, token))))
+                : token);
+        draft.putTokens(List.copyOf(tokens));
+        long inDoubt = tokens.stream()
+                .filter(token -> List.of().equals(token.scope().keyOf()))
+                .count();
+        draft.record(
+                "fixed which streams the tokens' keys belong to",
+                inDoubt == 0
+                        ? "the upgrade"
+                        : "the upgrade. " + inDoubt + " were in doubt and have none: see `surety token list`, and"
+                                + " issue them again with --key-of");
+    }
+
+    private static boolean lacksKeyOf(TokenScope scope) {
+        return scope.key() != null && scope.keyOf() == null;
+    }
+
+    /** As far as the receipts still tell. */
+    private static Set<String> createdAfter(Draft draft, IssuedToken token) {
+        return draft.map().history().receipts().stream()
+                .filter(receipt -> receipt.version() > token.version())
+                .flatMap(receipt ->
+                        Stream.concat(receipt.changes().streams().stream(), receipt.changes().tasks().stream()))
+                .filter(change -> change.action().equals("created"))
+                .map(Applied.Change::name)
+                .collect(Collectors.toSet());
+    }
+
     /** For a cluster that may have gone back, and cannot know which were revoked since. */
     public static void revokeAll(Draft draft, String cause) {
         if (!draft.map().tokens().isEmpty()) {
@@ -76,6 +122,7 @@ public final class TokenEdits {
         return charsOf(scope.read())
                 + charsOf(scope.ingest())
                 + charsOf(scope.apply())
+                + (scope.keyOf() == null ? 0 : charsOf(scope.keyOf()))
                 + (scope.key() == null ? 0 : scope.key().length());
     }
 
