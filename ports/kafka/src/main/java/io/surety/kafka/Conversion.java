@@ -29,7 +29,7 @@ final class Conversion {
     @Nullable
     RecordText text() {
         if (record.value() != null) {
-            RecordText text = RecordText.of(record.value(), record.valueSchema(), form.format());
+            RecordText text = RecordText.of(record.value(), record.valueSchema(), form.format(), parsesFloats() ? new SentDigits(this::ownValue) : RecordText.StandIns.NONE);
             return isObjectOverLines(text)
                     ? new RecordText(text.format(), JsonText.firstOnOneLine(text.bytes()))
                     : text;
@@ -62,12 +62,14 @@ final class Conversion {
         if (!(record.value() instanceof byte[]) && Decoding.mayHaveLostBytes(text)) {
             return "has U+FFFD, which the converter may have put for bytes that are not text: send UTF-8";
         }
-        Parsing.Kind kind = form.stages().value().kind();
-        boolean parsesFloats = kind == Parsing.Kind.UNKNOWN
-                || (kind == Parsing.Kind.JSON && form.stages().transformed());
-        return parsesFloats && NUMBER.matcher(text).matches() && respelt().contains(text)
+        return parsesFloats() && NUMBER.matcher(text).matches() && respelt().contains(text)
                 ? "has " + text + ", which is the converter's spelling of a number that was sent otherwise: quote it"
                 : null;
+    }
+
+    private boolean parsesFloats() {
+        Parsing.Kind kind = form.stages().value().kind();
+        return kind == Parsing.Kind.UNKNOWN || (kind == Parsing.Kind.JSON && form.stages().transformed());
     }
 
     /** The converter's spellings of numbers that were sent with another, as 2.1 is of 2.10. */

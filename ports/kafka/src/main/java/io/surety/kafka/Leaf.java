@@ -60,7 +60,7 @@ record Leaf(String field, JsonNode schema, JsonNode sent, Consumer<JsonNode> rep
             return isKept();
         }
         BigDecimal number = new BigDecimal(spelling);
-        // A float's fraction may be printed with more digits than it needs.
+        // A float's fraction may be printed with more digits than it needs. SentDigits puts those back.
         return new BigDecimal(made.toString()).compareTo(number) == 0
                 || (number.stripTrailingZeros().scale() > 0
                         && new BigDecimal(made.doubleValue(), new MathContext(number.precision())).compareTo(number)

@@ -47,7 +47,7 @@ final class OtherFormat implements ExactConverter.Mending {
             if (doubt && transformed) {
                 throw new DataException("the field %.60s is %s".formatted(field, Doubt.TEXT));
             }
-            return doubt;
+            return doubt ? Doubt.TEXT : null;
         });
         return transformed ? undefaulted.of(made) : new SchemaAndValue(null, plain);
     }

@@ -28,12 +28,19 @@ record RecordText(TextReader.Format format, byte[] bytes) {
      */
     record Form(TextReader.Format format, Stages stages) {}
 
-    /** Which values give way to a {@link Doubt}. */
-    interface Doubts {
-        boolean include(String field, @Nullable Object value, @Nullable Schema schema);
+    /** The text that a value gives way to, such as a {@link Doubt}, or null if it stays. */
+    interface StandIns {
+        StandIns NONE = (_, _, _) -> null;
+
+        @Nullable
+        String of(String field, @Nullable Object value, @Nullable Schema schema);
     }
 
     static RecordText of(Object value, @Nullable Schema schema, TextReader.Format format) {
+        return of(value, schema, format, StandIns.NONE);
+    }
+
+    static RecordText of(Object value, @Nullable Schema schema, TextReader.Format format, StandIns standIns) {
         try {
             return switch (value) {
                 case RecordText own -> own;
@@ -42,7 +49,7 @@ record RecordText(TextReader.Format format, byte[] bytes) {
                 default ->
                     new RecordText(
                             TextReader.Format.NDJSON,
-                            JsonMapper.shared().writeValueAsBytes(plain("", value, schema, (_, _, _) -> false)));
+                            JsonMapper.shared().writeValueAsBytes(plain("", value, schema, standIns)));
             };
         } catch (JacksonException e) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the value has no JSON form: " + e.getOriginalMessage());
@@ -54,28 +61,29 @@ record RecordText(TextReader.Format format, byte[] bytes) {
     }
 
     /** As maps, lists and scalars. A null stays one, since a schema's default would pass for a value that was measured. */
-    static @Nullable Object plain(String name, @Nullable Object value, @Nullable Schema schema, Doubts doubts) {
-        if (doubts.include(name, value, schema)) {
-            return Doubt.TEXT;
+    static @Nullable Object plain(String name, @Nullable Object value, @Nullable Schema schema, StandIns standIns) {
+        String standIn = standIns.of(name, value, schema);
+        if (standIn != null) {
+            return standIn;
         }
         return switch (value) {
             case Struct struct -> {
                 Map<String, @Nullable Object> fields = new LinkedHashMap<>();
                 for (Field field : struct.schema().fields()) {
                     Object given = struct.getWithoutDefault(field.name());
-                    fields.put(field.name(), plain(field.name(), given, field.schema(), doubts));
+                    fields.put(field.name(), plain(field.name(), given, field.schema(), standIns));
                 }
                 yield fields;
             }
             case Map<?, ?> map -> {
                 Map<String, @Nullable Object> entries = new LinkedHashMap<>();
                 map.forEach((key, each) -> entries.put(
-                        String.valueOf(key), plain(String.valueOf(key), each, schemaOfItems(schema), doubts)));
+                        String.valueOf(key), plain(String.valueOf(key), each, schemaOfItems(schema), standIns)));
                 yield entries;
             }
             case List<?> list -> {
                 List<@Nullable Object> items = new ArrayList<>();
-                list.forEach(each -> items.add(plain(name, each, schemaOfItems(schema), doubts)));
+                list.forEach(each -> items.add(plain(name, each, schemaOfItems(schema), standIns)));
                 yield items;
             }
             // Connect holds a day as its midnight in UTC, but it begins in the stream's zone.

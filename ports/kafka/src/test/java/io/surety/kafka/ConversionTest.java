@@ -175,9 +175,19 @@ class ConversionTest {
                 .containsExactly("a@1000=41300");
     }
 
+    /** The float of 20000.119 is spelt 20000.12. */
+    @Test
+    void aDecimalThatPassesTransformsAsAFloatIsSavedAsItWasSentOrRefused() {
+        Worker renaming = withSchemas().then(ReplaceField.Value.class, "renames", "w:load");
+        String fields = "{'field':'ts','type':'float'},{'field':'dev','type':'string'},{'field':'w','type':'float'}";
+        String sent = "{'schema':{'type':'struct','fields':[" + fields + "]},'payload':{'ts':20000.119,'dev':'a','w':%s}}";
+        assertThat(saved(renaming, null, sent.formatted("5"))).containsExactly("a@20000119=5");
+        assertThat(letter(renaming, null, sent.formatted("20000.12"))).contains("in doubt");
+    }
+
     @Test
     void aNumberReachesATextColumnAsItWasSpeltOrNotAtAll() {
-        for (String dev : List.of("2.10", "1e3", "41.299999999999997", "-0")) {
+        for (String dev : List.of("2.10", "1e3", "-0")) {
             String row = ROW.replace("'a'", dev);
             assertThat(saved(json(), null, row)).containsExactly(dev + "@1000=5");
             assertThat(letter(unwrapping(), null, "{'data':" + row + "}")).contains("column dev", "quote it");
@@ -186,6 +196,11 @@ class ConversionTest {
         }
         assertThat(saved(unwrapping(), null, "{'data':{'ts':1,'dev':2.5,'load':5.00}}"))
                 .containsExactly("2.5@1000=5");
+        String row = ROW.replace("'a'", "41.299999999999997");
+        for (Worker worker : List.of(json(), json().then(Cast.Value.class, "spec", "dev:string"))) {
+            assertThat(saved(worker, null, row)).containsExactly("41.299999999999997@1000=5");
+        }
+        assertThat(saved(unwrapping(), null, "{'data':" + row + "}")).containsExactly("41.299999999999997@1000=5");
     }
 
     @Test
