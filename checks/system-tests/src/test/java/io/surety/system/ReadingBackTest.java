@@ -110,7 +110,7 @@ class ReadingBackTest {
                 .contains("have closed");
         assertThat(dir.resolve("s.csv")).hasContent(csv);
         try (Stream<Path> files = Files.list(dir)) {
-            assertThat(files).noneMatch(file -> file.toString().endsWith(".partial"));
+            assertThat(files).noneMatch(file -> file.getFileName().toString().startsWith(".surety-export"));
         }
     }
 

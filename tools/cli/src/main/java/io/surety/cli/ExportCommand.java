@@ -10,11 +10,7 @@ import io.surety.postgres.engine.FileExport;
 import io.surety.postgres.link.SqlTable;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
@@ -59,25 +55,15 @@ final class ExportCommand implements Callable<Integer> {
                 .filter(each -> out.toString().toUpperCase(Locale.ROOT).endsWith("." + each))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("--out must end in .parquet or .csv"));
-        Path folder = out.toAbsolutePath().getParent();
-        if (folder == null || !Files.isDirectory(folder) || Files.isDirectory(out)) {
-            throw new IllegalArgumentException(
-                    "--out must name a file in a folder that exists, and " + out + " does not");
-        }
+        ExportFile file = ExportFile.of(out);
         ClusterApi api = cluster.wholeCluster();
         SqlTable table = Tables.find(api, name);
-        Path partial =
-                folder.resolve(".surety-export-" + ProcessHandle.current().pid() + ".partial");
-        partial.toFile().deleteOnExit();
         if (table.kind() == SqlTable.Kind.TASK) {
-            writeResults(api, table, partial, format);
+            writeResults(api, table, file.partial(), format);
         } else {
-            writeSaved(api, table, partial, format);
+            writeSaved(api, table, file.partial(), format);
         }
-        try (FileChannel file = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-            file.force(true);
-        }
-        Files.move(partial, out, StandardCopyOption.ATOMIC_MOVE);
+        file.publish();
         if (incompleteResults > 0) {
             System.err.printf(
                     Locale.ROOT, "Warning: %,d results withhold some or all of their rows.%n", incompleteResults);
