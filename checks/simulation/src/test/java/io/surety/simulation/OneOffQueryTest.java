@@ -147,6 +147,19 @@ class OneOffQueryTest {
     }
 
     @Test
+    void itNamesWhatItReadsSoThatALaterStreamCanBeToldApart() {
+        Subscription reply = open(1, STACKED, first, first + 1);
+        List<Long> ids = reply.inputIds();
+        readAll(reply);
+        assertThat(open(2, STACKED, first + 1, first + 1).inputIds()).isEqualTo(ids).hasSize(1);
+
+        simulation.await(gateway(0).deleteTask("live"));
+        simulation.await(gateway(0).deleteStream("readings"));
+        homes.apply(", remember: 10s, partitions: 3", Homes.task("live", OUTLIERS, ""));
+        assertThat(open(1, STACKED, first, first + 1).inputIds()).hasSize(1).isNotEqualTo(ids);
+    }
+
+    @Test
     void itYieldsToALowDiskAndToTheDeletionOfItsStream() {
         Subscription reply = open(1, FILTERED, first, first + 20);
         homes.cluster.machine(2).disk().fill(50 << 20);

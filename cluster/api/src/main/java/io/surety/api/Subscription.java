@@ -1,5 +1,6 @@
 package io.surety.api;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A task's results, in slide order. A slow subscriber holds up no other, and misses nothing that is still retained. */
@@ -13,6 +14,11 @@ public interface Subscription {
     /** Completes if the node needs the heap that the last lines take. They must then be let go, sent or not. */
     default CompletableFuture<Boolean> dropped() {
         return new CompletableFuture<>();
+    }
+
+    /** For a one-off query, what tells the streams, tables and tasks that it reads from later ones of their names. */
+    default List<Long> inputIds() {
+        return List.of();
     }
 
     void close();

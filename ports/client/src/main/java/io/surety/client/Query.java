@@ -2,6 +2,7 @@ package io.surety.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -39,6 +40,7 @@ public final class Query implements AutoCloseable {
     private long from;
     private int turn;
     private @Nullable Reply reply;
+    private @Nullable String inputs;
     private boolean whole;
 
     private Query(List<String> nodeUrls, Credentials credentials, String sql, long from, long until) {
@@ -97,7 +99,10 @@ public final class Query implements AutoCloseable {
     private Optional<String> read(URI node) {
         try {
             while (!whole && (reply != null || from <= until)) {
-                reply = reply != null ? reply : ask(node);
+                if (reply == null) {
+                    reply = ask(node);
+                    requireSameInputs(reply.http.getHeaderField("Surety-Inputs"));
+                }
                 String line = Objects.requireNonNull(reply.lines.readLine());
                 Matcher windowEnd = WINDOW_END.matcher(line);
                 if (line.startsWith("{\"error\":\"")) {
@@ -131,5 +136,16 @@ public final class Query implements AutoCloseable {
             body.write(("{\"sql\":" + quoted(sql) + ",\"from\":" + from + ",\"until\":" + until + "}").getBytes(UTF_8));
         }
         return new Reply(http, LineReplies.linesOf(http));
+    }
+
+    /** The SQL has only names, and those may have passed to other streams or tasks. */
+    private void requireSameInputs(@Nullable String read) {
+        if (inputs == null) {
+            inputs = read;
+        } else if (read == null) {
+            throw SuretyException.unavailable("a node of an earlier release cannot go on with this query");
+        } else if (!read.equals(inputs)) {
+            throw new SuretyException(ErrorCode.NOT_FOUND, "something that the query reads was deleted or replaced, so its results stop before " + from);
+        }
     }
 }

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 
 /** Has the controller make a task of a one-off query, and subscribes to that. Used on the main loop. */
 public final class OneOffQueries {
-    private static final Subscription NO_RESULTS = new Subscription() {
+    private record NoResults(List<Long> inputIds) implements Subscription {
         @Override
         public CompletableFuture<byte[]> next() {
             return CompletableFuture.completedFuture(new byte[0]);
@@ -35,7 +35,7 @@ public final class OneOffQueries {
 
         @Override
         public void close() {}
-    };
+    }
 
     private final NodeServices services;
     private final ControlView control;
@@ -51,29 +51,42 @@ public final class OneOffQueries {
     }
 
     public CompletableFuture<Subscription> start(Queries.Question question) {
-        CompletableFuture<List<Boolean>> closed = Async.then(
-                loop,
-                control.reached(question.request().ticket().madeAfter()),
-                state -> Async.all(
-                        loop,
-                        sourcesOf(question.task(), state.map()).stream()
-                                .map(stream -> requireClosed(stream, question.until()))
-                                .toList()));
-        return Async.then(loop, closed, _ -> open(question));
+        return Async.then(loop, control.reached(question.request().ticket().madeAfter()), state -> {
+            List<Source> sources = sourcesOf(question.task(), state.map());
+            CompletableFuture<List<Boolean>> closed = Async.all(
+                    loop,
+                    sources.stream()
+                            .flatMap(source -> streamOf(source, state.map()))
+                            .map(stream -> requireClosed(stream, question.until()))
+                            .toList());
+            return Async.then(loop, closed, _ -> open(question, idsOf(sources, state.map())));
+        });
     }
 
-    /** The streams and tables that a task would be made from. The controller refuses it if one has gone. */
-    private static List<StreamEntry> sourcesOf(TaskDefinition task, ClusterMap map) {
+    /** All that a task would be made from. The controller refuses it if something has gone. */
+    private static List<Source> sourcesOf(TaskDefinition task, ClusterMap map) {
         Graph graph = new Graph(map);
         Stream<Source> read = Upstream.of(List.of(task)).vertices().stream()
                 .flatMap(vertex -> vertex.inputs().stream())
                 .map(edge -> edge.from().node());
         return Stream.concat(Stream.of(Source.stream(task.stream())), read)
                 .flatMap(source -> Stream.concat(Stream.of(source), graph.upstreamOf(source).stream()))
-                .filter(source -> source.kind() == Source.Kind.STREAM)
                 .distinct()
-                .flatMap(source -> map.stream(source.name()).stream())
-                .filter(stream -> !stream.derived())
+                .toList();
+    }
+
+    /** Empty unless it is a user's stream or table. */
+    private static Stream<StreamEntry> streamOf(Source source, ClusterMap map) {
+        return map.stream(source.name()).stream().filter(stream -> source.kind() == Source.Kind.STREAM && !stream.derived());
+    }
+
+    /** Inner steps come and go with the queries that need them. A task's id outlasts its revisions. */
+    private static List<Long> idsOf(List<Source> sources, ClusterMap map) {
+        return sources.stream()
+                .flatMap(source -> source.kind() == Source.Kind.TASK && !Upstream.isInner(source.name())
+                        ? map.task(source.name()).stream().map(TaskEntry::taskId)
+                        : streamOf(source, map).map(StreamEntry::id))
+                .sorted()
                 .toList();
     }
 
@@ -93,15 +106,15 @@ public final class OneOffQueries {
     }
 
     /** If the controller's answer is lost, the lease ends the task. */
-    private CompletableFuture<Subscription> open(Queries.Question question) {
+    private CompletableFuture<Subscription> open(Queries.Question question, List<Long> inputIds) {
         return Async.then(loop, control.ask(QueryCalls.OPEN, question, ControlView.PATIENCE_MS), admission -> {
             if (admission.oldest() != null) {
                 throw new ResultsGoneException(admission.oldest());
             }
             if (!admission.hasResults()) {
-                return CompletableFuture.completedFuture(NO_RESULTS);
+                return CompletableFuture.completedFuture(new NoResults(inputIds));
             }
-            QueryReply reply = new QueryReply(services, question.name());
+            QueryReply reply = new QueryReply(services, question.name(), inputIds);
             return Async.recover(
                     loop,
                     Async.then(loop, control.reached(admission.version()), state -> subscribe(question, state))

@@ -9,6 +9,7 @@ import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,17 +26,19 @@ final class QueryReply implements Subscription {
     private final Clock clock;
     private final Loop loop;
     private final String name;
+    private final List<Long> inputIds;
     private volatile @Nullable Subscription lines;
     private @Nullable CompletableFuture<Long> freed;
     private boolean abandoned;
     private boolean asking;
     private long answeredAtMs;
 
-    QueryReply(NodeServices services, String name) {
+    QueryReply(NodeServices services, String name, List<Long> inputIds) {
         this.control = services.control();
         this.clock = services.links().platform().clock();
         this.loop = services.links().platform().mainLoop();
         this.name = name;
+        this.inputIds = inputIds;
         this.answeredAtMs = clock.monotonicMs();
         loop.schedule(RENEW_MS, this::renew);
     }
@@ -73,6 +76,11 @@ final class QueryReply implements Subscription {
     @Override
     public CompletableFuture<Boolean> dropped() {
         return Objects.requireNonNull(lines).dropped();
+    }
+
+    @Override
+    public List<Long> inputIds() {
+        return inputIds;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import tools.jackson.databind.JsonNode;
@@ -34,7 +35,7 @@ record QueryCall(Gateway gateway, Executor compiler) {
                                         current -> request.gateway()
                                                 .query(compile(request, sql, current, ticket), from, until, ticket),
                                         compiler))
-                .thenApply(lines -> new Reply.Lines(progress ? new PastCall.Ended(lines) : lines));
+                .thenApply(lines -> new Reply.Lines(progress ? new PastCall.Ended(lines) : lines, Map.of("Surety-Inputs", Long.toHexString(gateway.clusterId()) + lines.inputIds()), true));
     }
 
     private static TaskDefinition compile(Request request, String sql, Manifest whole, Ticket ticket) {
