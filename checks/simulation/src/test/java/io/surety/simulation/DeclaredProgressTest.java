@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.ClusterStatus;
+import io.surety.api.Declaration;
 import io.surety.api.Gateway;
 import io.surety.control.catalog.Roster;
 import io.surety.platform.sim.Simulation;
@@ -202,6 +203,31 @@ class DeclaredProgressTest {
         assertThat(stream().senders()).singleElement().matches(ClusterStatus.SenderStatus::dropped);
     }
 
+    /** As when a node that had stalled acts on a call which its sender has given up. */
+    @Test
+    void aStampedDeclarationThatComesAfterItsSenderLeftEnrolsNobody() {
+        start(1, DECLARED);
+        Declaration first = declare("job", now(), 0);
+        assertThat(first.through()).isNull();
+        assertThat(stream().senders()).isEmpty();
+        Declaration enrolled = declare("job", now(), first.stamp());
+        assertThat(enrolled.through()).isNotNull();
+
+        simulation.await(gateway().dismissSender("readings", "job"));
+        Declaration late = declare("job", now(), enrolled.stamp());
+        assertThat(late.through()).isNull();
+        assertThat(stream().senders()).isEmpty();
+
+        stopAll(1_000);
+        Declaration afterRestart = declare("job", now(), enrolled.stamp());
+        assertThat(afterRestart.through()).isNull();
+        assertThat(declare("job", now(), afterRestart.stamp()).through()).isNotNull();
+        stopAll(1_000);
+        assertThat(declare("job", now(), afterRestart.stamp()).through())
+                .as("one that is enrolled goes on")
+                .isNotNull();
+    }
+
     @Test
     void badDeclarationsEnrolNobody() {
         start(1, DECLARED);
@@ -274,6 +300,10 @@ class DeclaredProgressTest {
 
     private long declare(String sender, long through) {
         return simulation.await(gateway().declareProgress("readings", sender, through));
+    }
+
+    private Declaration declare(String sender, long through, long stamp) {
+        return simulation.await(gateway().declareProgress("readings", sender, through, stamp));
     }
 
     private Gateway gateway() {

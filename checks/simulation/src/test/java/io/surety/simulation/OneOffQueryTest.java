@@ -151,7 +151,9 @@ class OneOffQueryTest {
         Subscription reply = open(1, STACKED, first, first + 1);
         List<Long> ids = reply.inputIds();
         readAll(reply);
-        assertThat(open(2, STACKED, first + 1, first + 1).inputIds()).isEqualTo(ids).hasSize(1);
+        assertThat(open(2, STACKED, first + 1, first + 1).inputIds())
+                .isEqualTo(ids)
+                .hasSize(1);
 
         simulation.await(gateway(0).deleteTask("live"));
         simulation.await(gateway(0).deleteStream("readings"));

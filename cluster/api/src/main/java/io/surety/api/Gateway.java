@@ -11,6 +11,7 @@ import io.surety.protocol.numbered.Taught;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -155,9 +156,17 @@ public interface Gateway {
 
     /**
      * Enrols a sender, and notes that all its readings before an epoch second have verdicts. Under {@code outage}, later slides
-     * stay open for it. Completes with the most that it is known to have declared.
+     * stay open for it.
+     *
+     * @param stamp that of an earlier answer, or 0 to get one. Only the present one enrols. Null enrols in any case.
      */
-    CompletableFuture<Long> declareProgress(String stream, String sender, long through);
+    CompletableFuture<Declaration> declareProgress(String stream, String sender, long through, @Nullable Long stamp);
+
+    /** The same with no stamp. Completes with the most that the sender is known to have declared. */
+    default CompletableFuture<Long> declareProgress(String stream, String sender, long through) {
+        return declareProgress(stream, sender, through, null)
+                .thenApply(declared -> Objects.requireNonNull(declared.through()));
+    }
 
     /** Ends a sender's enrolment, if it has one, and with that every wait for it. */
     CompletableFuture<Void> dismissSender(String stream, String sender);

@@ -21,6 +21,16 @@ public final class SenderCalls {
      */
     public record Declared(long through, long number, long enrolments, long version) {}
 
+    /** A declaration that enrols only with the present stamp, which every dismissal of its sender changes. */
+    public record Stamped(Declare declare, long stamp) {}
+
+    /**
+     * The controller's answer to that.
+     *
+     * @param declared null if the sender is not enrolled
+     */
+    public record StampedAnswer(@Nullable Declared declared, long stamp) {}
+
     /** Ends a sender's enrolment, unless that is numbered past {@code lastNumber}. */
     public record Dismiss(long streamId, String sender, long lastNumber) {}
 
@@ -51,6 +61,9 @@ public final class SenderCalls {
 
     public static final Method<Declare, Declared> DECLARE =
             new Method<>("senders.declare", Network.Lane.URGENT, Codec.json(Declare.class), Codec.json(Declared.class));
+    /** From the second level on. */
+    public static final Method<Stamped, StampedAnswer> DECLARE_STAMPED = new Method<>(
+            "senders.declare_stamped", Network.Lane.URGENT, Codec.json(Stamped.class), Codec.json(StampedAnswer.class));
     /** Replies with a version of the control state that includes the change. */
     public static final Method<Dismiss, Long> DISMISS =
             new Method<>("senders.dismiss", Network.Lane.URGENT, Codec.json(Dismiss.class), Codec.LONG);

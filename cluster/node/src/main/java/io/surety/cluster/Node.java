@@ -4,6 +4,7 @@ import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
 import io.surety.api.ClusterStatus;
+import io.surety.api.Declaration;
 import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
@@ -255,8 +256,9 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Long> declareProgress(String stream, String sender, long through) {
-        return serve(requests -> requests.declareProgress(stream, sender, through));
+    public CompletableFuture<Declaration> declareProgress(
+            String stream, String sender, long through, @Nullable Long stamp) {
+        return serve(requests -> requests.declareProgress(stream, sender, through, stamp));
     }
 
     @Override

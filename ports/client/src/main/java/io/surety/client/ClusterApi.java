@@ -17,11 +17,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -41,11 +46,21 @@ public final class ClusterApi {
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
+    /** Long, so that a node's own view is usually given. */
+    private static final Duration VIEW_STAGGER = Duration.ofSeconds(1);
+
+    private static final Duration SERVING_STAGGER = Duration.ofMillis(100);
+
+    /** The status as the node at one of the addresses sees it. */
+    public record View(String url, String json) {}
+
     private final List<URI> nodes;
     private final Credentials credentials;
     private final Duration patience;
     private final HttpClient http;
-    private final AtomicInteger turn = new AtomicInteger();
+
+    /** The node that last answered. Taking turns would wait for a frozen one again and again. */
+    private volatile int turn;
 
     /** Takes the HTTP addresses of one or more of the cluster's nodes. */
     public ClusterApi(List<String> urls, Credentials credentials) {
@@ -171,16 +186,55 @@ public final class ClusterApi {
 
     /** The status as the first node that answers sees it, whether or not it serves. Each is asked once. */
     public String view() throws InterruptedException {
-        for (int index = 0; ; index++) {
-            try {
-                HttpResponse<String> reply = send(nodes.get(index), STATUS, HttpRequest.newBuilder(), VIEW_TIMEOUT);
-                return reply.body().contains("\"serving\":") ? reply.body() : accepted(reply);
-            } catch (SuretyException e) {
-                if (index + 1 == nodes.size()) {
-                    throw e;
+        return views(VIEW_STAGGER, _ -> true).getFirst().json();
+    }
+
+    /** The views that came until one was of a node that can take clients, which is then first. There is at least one. */
+    public List<View> viewsUntilOneServes() throws InterruptedException {
+        return views(SERVING_STAGGER, json -> json.contains("\"serving\":true") || json.contains("\"healthy\":true"));
+    }
+
+    /** Asks one node after another, and waits only so long before it also asks the next. */
+    private List<View> views(Duration stagger, Predicate<String> suffices) throws InterruptedException {
+        List<View> views = new ArrayList<>();
+        SuretyException failure = SuretyException.unavailable("no node is named");
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        try {
+            CompletionService<View> answers = new ExecutorCompletionService<>(threads);
+            for (int asked = 0, answered = 0; answered < nodes.size(); ) {
+                if (asked < nodes.size()) {
+                    URI node = nodes.get(asked++);
+                    var _ = answers.submit(() -> viewOf(node));
+                }
+                Future<View> answer = answers.poll(stagger.toNanos(), TimeUnit.NANOSECONDS);
+                if (answer == null) {
+                    continue;
+                }
+                answered++;
+                if (answer.state() == Future.State.FAILED) {
+                    if (!(answer.exceptionNow() instanceof SuretyException refusal)) {
+                        throw new IllegalStateException(answer.exceptionNow());
+                    }
+                    failure = failure.code().retryable() ? refusal : failure;
+                } else if (suffices.test(answer.resultNow().json())) {
+                    views.addFirst(answer.resultNow());
+                    break;
+                } else {
+                    views.add(answer.resultNow());
                 }
             }
+        } finally {
+            threads.shutdownNow();
         }
+        if (views.isEmpty()) {
+            throw failure;
+        }
+        return views;
+    }
+
+    private View viewOf(URI node) throws InterruptedException {
+        HttpResponse<String> reply = send(node, STATUS, HttpRequest.newBuilder(), VIEW_TIMEOUT);
+        return new View(node.toString(), reply.body().contains("\"serving\":") ? reply.body() : accepted(reply));
     }
 
     /** Waits until each node has said that it has caught up. */
@@ -220,19 +274,16 @@ public final class ClusterApi {
                 });
     }
 
-    void put(String path, String json) throws InterruptedException {
-        call(path, putOf(json));
-    }
-
     /** Asks one node, which any number names. */
-    void putOnce(int node, String path, String json, Duration timeout) throws InterruptedException {
-        accepted(send(nodes.get(Math.floorMod(node, nodes.size())), path, putOf(json), timeout));
-    }
-
-    private static HttpRequest.Builder putOf(String json) {
-        return HttpRequest.newBuilder()
+    String putOnce(int node, String path, String json, Duration timeout) throws InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder()
                 .header("Content-Type", "application/json")
                 .PUT(HttpRequest.BodyPublishers.ofString(json));
+        return accepted(send(nodes.get(Math.floorMod(node, nodes.size())), path, request, timeout));
+    }
+
+    Duration patience() {
+        return patience;
     }
 
     public void delete(String path) throws InterruptedException {
@@ -274,11 +325,13 @@ public final class ClusterApi {
     private String call(String path, HttpRequest.Builder request, Consumer<SuretyException> onRepeat)
             throws InterruptedException {
         long deadlineNs = System.nanoTime() + Waits.toNanos(patience);
-        int first = turn.getAndIncrement();
+        int first = turn;
         for (int attempt = 0; ; attempt++) {
             try {
-                URI node = nodes.get(Math.floorMod(first + attempt, nodes.size()));
-                return accepted(send(node, path, request, REPLY_TIMEOUT));
+                int node = (first + attempt) % nodes.size();
+                String reply = accepted(send(nodes.get(node), path, request, REPLY_TIMEOUT));
+                turn = node;
+                return reply;
             } catch (SuretyException e) {
                 if (!e.code().retryable() || (attempt + 1 >= nodes.size() && System.nanoTime() - deadlineNs >= 0)) {
                     throw e;

@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ public final class Progress implements AutoCloseable {
 
     private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(8);
 
+    private static final Pattern STAMP = Pattern.compile("\"stamp\":(\\d+)");
+
     private final ClusterApi cluster;
     private final String path;
     private final Thread teller;
@@ -37,6 +41,14 @@ public final class Progress implements AutoCloseable {
 
     private final Semaphore news = new Semaphore(0);
     private volatile boolean closed;
+    private volatile boolean enrolled;
+
+    // Those of whoever is telling.
+    private int node;
+    private Duration timeout = FIRST_TIMEOUT;
+
+    /** From the last reply. A dismissal outdates it, so a call that was given up cannot enrol a sender that has left. */
+    private long stamp;
 
     private Progress(ClusterApi cluster, String stream, String sender) {
         this.cluster = cluster;
@@ -51,7 +63,7 @@ public final class Progress implements AutoCloseable {
      */
     public static Progress enrol(ClusterApi cluster, String stream, String sender) throws InterruptedException {
         Progress progress = new Progress(cluster, stream, sender);
-        cluster.put(progress.path, bodyOf(0));
+        progress.awaitEnrolment();
         progress.teller.start();
         return progress;
     }
@@ -61,6 +73,11 @@ public final class Progress implements AutoCloseable {
         Progress progress = new Progress(cluster, stream, sender);
         progress.teller.start();
         return progress;
+    }
+
+    /** Whether the cluster has answered its enrolment. */
+    public boolean isEnrolled() {
+        return enrolled;
     }
 
     /** How far a relay has come that had nothing left to send at some time. Its own senders get half the lateness. */
@@ -88,7 +105,7 @@ public final class Progress implements AutoCloseable {
     /** Ends the enrolment, for a sender that has no more to send. */
     public void leave() throws InterruptedException {
         close();
-        // A declaration that came later would enrol it again.
+        // A declaration that it made later would enrol it again.
         teller.join();
         cluster.delete(path);
     }
@@ -100,24 +117,35 @@ public final class Progress implements AutoCloseable {
         news.release();
     }
 
+    private void awaitEnrolment() throws InterruptedException {
+        long startNs = System.nanoTime();
+        while (!enrolled) {
+            try {
+                tellOnce(0);
+            } catch (SuretyException e) {
+                boolean triedAll = node >= cluster.urls().size();
+                if (!e.code().retryable()
+                        || (triedAll && System.nanoTime() - startNs >= Waits.toNanos(cluster.patience()))) {
+                    throw e;
+                }
+                Thread.sleep(RETRY_MS);
+            }
+        }
+    }
+
     private void tell() {
-        int node = 0;
         long accepted = 0;
-        Duration timeout = FIRST_TIMEOUT;
         @Nullable ErrorCode logged = null;
         try {
             while (!closed) {
                 long told = through.get();
                 long pauseMs = REPEAT_MS;
                 try {
-                    cluster.putOnce(node, path, bodyOf(told), timeout);
-                    timeout = FIRST_TIMEOUT;
+                    tellOnce(told);
                     logged = told > accepted ? null : logged;
                     accepted = told;
                 } catch (SuretyException e) {
-                    node++;
                     if (e.code().retryable()) {
-                        timeout = timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout.multipliedBy(2) : timeout;
                         pauseMs = RETRY_MS;
                     } else {
                         // A time that is too far ahead would hide every true one after it.
@@ -136,8 +164,29 @@ public final class Progress implements AutoCloseable {
         }
     }
 
-    private static String bodyOf(long through) {
-        return "{\"through\": " + through + "}";
+    /** To enrol takes two calls, of which the first fetches the stamp. */
+    private void tellOnce(long told) throws InterruptedException {
+        try {
+            if (!put(told) && !put(told)) {
+                throw SuretyException.unavailable("the enrolment was overtaken by a dismissal");
+            }
+            timeout = FIRST_TIMEOUT;
+            enrolled = true;
+        } catch (SuretyException e) {
+            node++;
+            if (e.code().retryable() && timeout.compareTo(LONGEST_TIMEOUT) < 0) {
+                timeout = timeout.multipliedBy(2);
+            }
+            throw e;
+        }
+    }
+
+    /** Returns whether the sender is enrolled. */
+    private boolean put(long told) throws InterruptedException {
+        String reply = cluster.putOnce(node, path, "{\"through\": " + told + ", \"stamp\": " + stamp + "}", timeout);
+        Matcher given = STAMP.matcher(reply);
+        stamp = given.find() ? Long.parseLong(given.group(1)) : stamp;
+        return !reply.contains("\"enrolled\":false");
     }
 
     private static String segment(String name) {

@@ -145,7 +145,9 @@ public final class Query implements AutoCloseable {
         } else if (read == null) {
             throw SuretyException.unavailable("a node of an earlier release cannot go on with this query");
         } else if (!read.equals(inputs)) {
-            throw new SuretyException(ErrorCode.NOT_FOUND, "something that the query reads was deleted or replaced, so its results stop before " + from);
+            throw new SuretyException(
+                    ErrorCode.NOT_FOUND,
+                    "something that the query reads was deleted or replaced, so its results stop before " + from);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.surety.client;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Message;
 import java.time.Duration;
@@ -67,6 +68,13 @@ public final class SuretyClient implements AutoCloseable {
     /** Opens a writer as {@link #writer} does, for readings that another process may take over. */
     public LeasedWriter leasedWriter(String stream) {
         return open(stream, true);
+    }
+
+    /** Asks for a stream's present schema. A writer's stays as it was, though a manifest may change the lateness. */
+    public CompletableFuture<StreamSchema> schemaOf(String stream) {
+        CompletableFuture<StreamRoute> found = new CompletableFuture<>();
+        loop.execute(() -> lookUp(stream, 0, found, new StringBuilder("no node answered")));
+        return found.thenApplyAsync(StreamRoute::schema, callbackThread);
     }
 
     private synchronized LeasedWriter open(String stream, boolean leased) {

@@ -37,6 +37,9 @@ class ProgressTest {
     private HttpServer node;
     private ClusterApi cluster;
 
+    /** The one that enrols; 0 for a node that knows of none. */
+    private volatile long stamp;
+
     @BeforeEach
     void start() throws IOException {
         node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -51,10 +54,13 @@ class ProgressTest {
     }
 
     private void answer(HttpExchange call) throws IOException {
-        String through = new String(call.getRequestBody().readAllBytes(), UTF_8).replaceAll("\\D", "");
+        String body = new String(call.getRequestBody().readAllBytes(), UTF_8);
+        String through = body.replaceAll(",.*|\\D", "");
         boolean known = call.getRequestURI().getRawPath().equals("/v1/streams/s/senders/gate%207%2Fa");
         boolean accepted = known && !through.equals("" + TOO_FAR);
-        byte[] reply = (accepted ? "{}" : "{\"error\":\"bad_request\",\"detail\":\"refused\"}").getBytes(UTF_8);
+        String answer =
+                stamp == 0 ? "{}" : "{\"enrolled\":" + body.endsWith(" " + stamp + "}") + ",\"stamp\":" + stamp + "}";
+        byte[] reply = (accepted ? answer : "{\"error\":\"bad_request\",\"detail\":\"refused\"}").getBytes(UTF_8);
         calls.add((call.getRequestMethod() + " " + through).strip());
         call.sendResponseHeaders(accepted ? 200 : 400, reply.length);
         call.getResponseBody().write(reply);
@@ -128,6 +134,15 @@ class ProgressTest {
                         "gate 7/a")) {
             progress.judgedBefore(Instant.ofEpochSecond(5));
             assertThat(nextCallOtherThan("PUT 0")).isEqualTo("PUT 5");
+        }
+    }
+
+    @Test
+    void itIsEnrolledOnlyOnceItHasGivenTheNodesStamp() throws Exception {
+        stamp = 77;
+        try (Progress progress = enrol()) {
+            assertThat(calls).hasSizeGreaterThanOrEqualTo(2);
+            assertThat(progress.isEnrolled()).isTrue();
         }
     }
 

@@ -24,12 +24,14 @@ class QueryTest {
         node.createContext("/", call -> {
             call.getResponseHeaders().set("Surety-Inputs", inputs.next());
             call.sendResponseHeaders(200, 0);
-            String lines = "{\"window_end\":" + windowEnds.next() + "}\n{\"error\":\"unavailable\",\"detail\":\"ended\"}\n";
+            String lines =
+                    "{\"window_end\":" + windowEnds.next() + "}\n{\"error\":\"unavailable\",\"detail\":\"ended\"}\n";
             call.getResponseBody().write(lines.getBytes(UTF_8));
             call.close();
         });
         node.start();
-        try (Query query = Query.of(List.of("http://127.0.0.1:" + node.getAddress().getPort()), "SELECT 1", 1, 9)) {
+        try (Query query =
+                Query.of(List.of("http://127.0.0.1:" + node.getAddress().getPort()), "SELECT 1", 1, 9)) {
             assertThat(query.next()).contains("{\"window_end\":1}");
             assertThat(query.next()).contains("{\"window_end\":2}");
             assertThatThrownBy(query::next).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);

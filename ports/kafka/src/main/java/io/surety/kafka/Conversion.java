@@ -29,7 +29,11 @@ final class Conversion {
     @Nullable
     RecordText text() {
         if (record.value() != null) {
-            RecordText text = RecordText.of(record.value(), record.valueSchema(), form.format(), parsesFloats() ? new SentDigits(this::ownValue) : RecordText.StandIns.NONE);
+            RecordText text = RecordText.of(
+                    record.value(),
+                    record.valueSchema(),
+                    form.format(),
+                    parsesFloats() ? new SentDigits(this::ownValue) : RecordText.StandIns.NONE);
             return isObjectOverLines(text)
                     ? new RecordText(text.format(), JsonText.firstOnOneLine(text.bytes()))
                     : text;
@@ -69,7 +73,8 @@ final class Conversion {
 
     private boolean parsesFloats() {
         Parsing.Kind kind = form.stages().value().kind();
-        return kind == Parsing.Kind.UNKNOWN || (kind == Parsing.Kind.JSON && form.stages().transformed());
+        return kind == Parsing.Kind.UNKNOWN
+                || (kind == Parsing.Kind.JSON && form.stages().transformed());
     }
 
     /** The converter's spellings of numbers that were sent with another, as 2.1 is of 2.10. */

@@ -7,17 +7,24 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Declares each Kafka partition's progress as a sender's, so that it outlasts a move to another task. About once a second
- * it asks the brokers where the partitions end, and declares that moment once all records before those ends have verdicts.
- * The consumer's own lag would not do: it stays at 0 while the brokers cannot be reached.
+ * it asks the brokers which partitions there are and where its own end, and the cluster for the lateness. It declares that
+ * moment once all records before those ends have verdicts, and every partition has a sender that holds seconds for it. The
+ * consumer's own lag would not do: it stays at 0 while the brokers cannot be reached.
  */
 final class Declarations implements AutoCloseable {
     /** Longer than a broker keeps an idle fetch waiting, since the question queues behind one. */
@@ -26,24 +33,47 @@ final class Declarations implements AutoCloseable {
     /** So that a broker that is down leaves the task most of its time for the others. */
     private static final Duration PAUSE_AFTER_FAILURE = PATIENCE.multipliedBy(3);
 
-    /** What is needed of a {@link Progress}. */
-    record Declarer(java.util.function.Consumer<Instant> judgedBefore, Runnable close) {}
+    /** Each has a connection. */
+    private static final int MOST_ENROLLING = 64;
 
-    /** @param deliveries how many it takes to hold the records before the ends; unknown until those have been read */
-    private record Mark(
-            Instant through,
-            Map<TopicPartition, Long> ends,
-            @Nullable Long deliveries) {}
+    /** What is needed of a {@link Progress}. */
+    record Declarer(java.util.function.Consumer<Instant> judgedBefore, BooleanSupplier enrolled, Runnable close) {}
+
+    /** A moment, and what was asked just after it. */
+    private static final class Mark {
+        final Instant moment;
+        final CompletableFuture<StreamSchema> stream;
+        final Supplier<Optional<Set<TopicPartition>>> partitions;
+        final Map<TopicPartition, Long> ends = new HashMap<>();
+
+        /** How many it takes to hold the records before the ends. Unknown until those have been read. */
+        @Nullable
+        Long deliveries;
+
+        Mark(
+                Instant moment,
+                CompletableFuture<StreamSchema> stream,
+                Supplier<Optional<Set<TopicPartition>>> partitions) {
+            this.moment = moment;
+            this.stream = stream;
+            this.partitions = partitions;
+        }
+    }
 
     private final Consumer<?, ?> consumer;
+    private final Brokers brokers;
     private final InstantSource clock;
     private final Function<TopicPartition, Declarer> enrol;
     private final Map<TopicPartition, Declarer> senders = new HashMap<>();
+    private final Map<TopicPartition, Declarer> enrolling = new HashMap<>();
+    private final Set<TopicPartition> enrolled = new HashSet<>();
     private @Nullable Mark mark;
-    private Instant nextThrough = Instant.EPOCH;
+    private Instant nextMoment = Instant.EPOCH;
 
-    Declarations(Consumer<?, ?> consumer, InstantSource clock, Function<TopicPartition, Declarer> enrol) {
+    Declarations(
+            Consumer<?, ?> consumer, Brokers brokers, InstantSource clock, Function<TopicPartition, Declarer> enrol) {
         this.consumer = consumer;
+        this.brokers = brokers;
         this.clock = clock;
         this.enrol = enrol;
     }
@@ -66,36 +96,68 @@ final class Declarations implements AutoCloseable {
     }
 
     /** Only for when the backlog has been given every record that the consumer has read. */
-    void advance(Backlog backlog, StreamSchema stream) {
-        if (mark == null) {
-            mark = nextMark(stream);
+    void advance(Backlog backlog, Supplier<CompletableFuture<StreamSchema>> askForStream) {
+        if (mark == null || mark.stream.isCompletedExceptionally()) {
+            mark = nextMark(askForStream);
         }
-        if (mark != null && mark.deliveries == null && hasRead(mark.ends)) {
-            mark = new Mark(mark.through, mark.ends, backlog.added());
+        Mark next = mark;
+        if (next == null) {
+            return;
         }
-        if (mark != null && mark.deliveries != null && backlog.judged() >= mark.deliveries) {
-            Mark reached = mark;
+        if (next.deliveries == null && hasRead(next.ends)) {
+            next.deliveries = backlog.added();
+        }
+        if (next.deliveries != null
+                && backlog.judged() >= next.deliveries
+                && next.partitions.get().filter(this::enrolAll).isPresent()
+                && next.stream.state() == Future.State.SUCCESS) {
+            Instant through = Progress.ofRelay(next.moment, next.stream.resultNow());
             senders.forEach((partition, sender) -> {
-                if (reached.ends.containsKey(partition)) {
-                    sender.judgedBefore.accept(reached.through);
+                if (next.ends.containsKey(partition)) {
+                    sender.judgedBefore.accept(through);
                 }
             });
+            // Only whole seconds count.
+            nextMoment = next.moment.plusSeconds(1).minusNanos(through.getNano());
             mark = null;
         }
     }
 
-    private @Nullable Mark nextMark(StreamSchema stream) {
-        Instant through = Progress.ofRelay(clock.instant(), stream);
-        if (senders.isEmpty() || through.isBefore(nextThrough)) {
+    private @Nullable Mark nextMark(Supplier<CompletableFuture<StreamSchema>> askForStream) {
+        Instant now = clock.instant();
+        if (now.isBefore(nextMoment)) {
             return null;
         }
-        Map<TopicPartition, Long> ends = new HashMap<>();
-        boolean answered =
-                Offsets.attempt(consumer, () -> ends.putAll(consumer.endOffsets(senders.keySet(), PATIENCE)));
-        nextThrough = answered
-                ? Instant.ofEpochSecond(through.getEpochSecond() + 1)
-                : through.plus(PATIENCE).plus(PAUSE_AFTER_FAILURE);
-        return answered ? new Mark(through, ends, null) : null;
+        Mark next = new Mark(now, askForStream.get(), brokers.askForPartitions());
+        boolean answered = senders.isEmpty()
+                || Offsets.attempt(consumer, () -> next.ends.putAll(brokers.endsOf(senders.keySet(), PATIENCE)));
+        nextMoment = answered ? now.plusSeconds(1) : now.plus(PATIENCE).plus(PAUSE_AFTER_FAILURE);
+        return answered ? next : null;
+    }
+
+    /** Returns whether all are enrolled. A task cannot see the others', and a new partition is no task's until a rebalance. */
+    private boolean enrolAll(Set<TopicPartition> partitions) {
+        enrolling.entrySet().removeIf(each -> {
+            boolean done = each.getValue().enrolled.getAsBoolean() && enrolled.add(each.getKey());
+            boolean over = done || !partitions.contains(each.getKey());
+            if (over) {
+                each.getValue().close.run();
+            }
+            return over;
+        });
+        enrolled.retainAll(partitions);
+        for (TopicPartition partition : partitions) {
+            if (enrolled.contains(partition) || enrolling.containsKey(partition)) {
+                continue;
+            }
+            Declarer own = senders.get(partition);
+            if (own == null && enrolling.size() < MOST_ENROLLING) {
+                enrolling.put(partition, enrol.apply(partition));
+            } else if (own != null && own.enrolled.getAsBoolean()) {
+                enrolled.add(partition);
+            }
+        }
+        return enrolled.size() == partitions.size();
     }
 
     /** The position also passes records that the task is never given, such as aborted ones. */
@@ -111,5 +173,6 @@ final class Declarations implements AutoCloseable {
     @Override
     public void close() {
         revoke(Set.copyOf(senders.keySet()));
+        enrolling.values().forEach(sender -> sender.close.run());
     }
 }

@@ -8,7 +8,6 @@ import io.surety.client.SuretyClient;
 import io.surety.protocol.SuretyException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +115,8 @@ public final class SuretySinkTask extends SinkTask {
                             records, writer.writer().schema(), task.form(), task.offsets(), Sender.of(writer)));
         }
         if (declarations != null) {
-            declarations.advance(task.backlog(), writer.writer().schema());
+            declarations.advance(
+                    task.backlog(), () -> Objects.requireNonNull(client).schemaOf(task.settings().stream()));
         }
     }
 
@@ -164,14 +164,18 @@ public final class SuretySinkTask extends SinkTask {
         String id = task.settings().sender();
         if (id == null) {
             return null;
-        } else if (consumer == null) {
+        }
+        Brokers brokers = consumer == null
+                ? null
+                : Internals.orWarn("the sink cannot ask for its partitions", () -> Brokers.of(consumer));
+        if (consumer == null || brokers == null) {
             throw new ConnectException(
                     "on this version of Connect the sink cannot tell its progress: leave surety.sender out");
         }
-        return new Declarations(consumer, InstantSource.system(), partition -> {
+        return new Declarations(consumer, brokers, InstantSource.system(), partition -> {
             Progress progress =
                     Progress.enrolInBackground(task.cluster(), task.settings().stream(), id + ":" + partition);
-            return new Declarations.Declarer(progress::judgedBefore, progress::close);
+            return new Declarations.Declarer(progress::judgedBefore, progress::isEnrolled, progress::close);
         });
     }
 
@@ -203,22 +207,13 @@ public final class SuretySinkTask extends SinkTask {
         }
     }
 
-    /** Of each node that answers, whatever its status: one that is not ready for a restart may still save readings. */
+    /** Also of nodes that do not serve: one that is not ready for a restart may still save readings. */
     private static List<String> ingestAddresses(ClusterApi cluster) throws InterruptedException {
-        List<String> addresses = new ArrayList<>();
-        SuretyException failure = SuretyException.unavailable("no node is named");
-        for (String url : cluster.urls()) {
-            try {
-                String view = cluster.at(List.of(url)).view();
-                addresses.add(
-                        JsonMapper.shared().readTree(view).at("/node/ingest").asString());
-            } catch (SuretyException e) {
-                failure = failure.code().retryable() ? e : failure;
-            }
-        }
-        if (addresses.isEmpty()) {
-            throw failure;
-        }
-        return addresses;
+        return cluster.viewsUntilOneServes().stream()
+                .map(view -> JsonMapper.shared()
+                        .readTree(view.json())
+                        .at("/node/ingest")
+                        .asString())
+                .toList();
     }
 }

@@ -180,7 +180,8 @@ class ConversionTest {
     void aDecimalThatPassesTransformsAsAFloatIsSavedAsItWasSentOrRefused() {
         Worker renaming = withSchemas().then(ReplaceField.Value.class, "renames", "w:load");
         String fields = "{'field':'ts','type':'float'},{'field':'dev','type':'string'},{'field':'w','type':'float'}";
-        String sent = "{'schema':{'type':'struct','fields':[" + fields + "]},'payload':{'ts':20000.119,'dev':'a','w':%s}}";
+        String sent =
+                "{'schema':{'type':'struct','fields':[" + fields + "]},'payload':{'ts':20000.119,'dev':'a','w':%s}}";
         assertThat(saved(renaming, null, sent.formatted("5"))).containsExactly("a@20000119=5");
         assertThat(letter(renaming, null, sent.formatted("20000.12"))).contains("in doubt");
     }

@@ -4,17 +4,21 @@ import static io.surety.kafka.ConversionTest.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
 import io.surety.text.TextReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -23,7 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The stream's lateness is 5 s. */
-class DeclarationsTest implements Sender {
+class DeclarationsTest implements Sender, Brokers {
     private static final TopicPartition FIRST = new TopicPartition("in", 0);
     private static final TopicPartition SECOND = new TopicPartition("in", 1);
 
@@ -32,23 +36,22 @@ class DeclarationsTest implements Sender {
     private final List<CompletableFuture<Verdicts>> sends = new ArrayList<>();
     private boolean brokersAreDown;
     private long nowMs = 100_000;
-    private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest") {
-        @Override
-        public Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> partitions, Duration patience) {
-            if (brokersAreDown) {
-                throw new TimeoutException();
-            }
-            return endOffsets(partitions);
-        }
-    };
+    private Optional<Set<TopicPartition>> subscribed = Optional.of(Set.of(FIRST, SECOND));
+    private final Set<TopicPartition> enrolling = new HashSet<>();
+    private final Set<TopicPartition> enrolled = new HashSet<>(Set.of(FIRST, SECOND));
+    private CompletableFuture<StreamSchema> stream = CompletableFuture.completedFuture(STREAM);
+    private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest");
     private final Offsets offsets = new Offsets(null);
     private final Backlog backlog =
             new Backlog(new DeadLetters((_, _) -> new CompletableFuture<>(), false), offsets, () -> {});
-    private final Declarations declarations = new Declarations(
-            consumer,
-            () -> Instant.ofEpochMilli(nowMs),
-            partition -> new Declarations.Declarer(
-                    time -> declaredMs.put(partition, time.toEpochMilli()), () -> stopped.add(partition)));
+    private final Declarations declarations =
+            new Declarations(consumer, this, () -> Instant.ofEpochMilli(nowMs), partition -> {
+                enrolling.add(partition);
+                return new Declarations.Declarer(
+                        time -> declaredMs.put(partition, time.toEpochMilli()),
+                        () -> enrolled.contains(partition),
+                        () -> stopped.add(partition));
+            });
 
     @BeforeEach
     void assign() {
@@ -61,7 +64,7 @@ class DeclarationsTest implements Sender {
     private Map<TopicPartition, Long> after(long elapsedMs) {
         nowMs += elapsedMs;
         backlog.shrinkTo(Long.MAX_VALUE, Duration.ZERO);
-        declarations.advance(backlog, STREAM);
+        declarations.advance(backlog, () -> stream);
         return declaredMs;
     }
 
@@ -121,6 +124,46 @@ class DeclarationsTest implements Sender {
         assertThat(after(1000)).containsOnlyKeys(SECOND);
         assertThat(after(1000)).containsOnlyKeys(SECOND);
         assertThat(stopped).containsExactly(FIRST);
+    }
+
+    @Test
+    void nothingIsDeclaredUntilEveryPresentPartitionHasASender() {
+        TopicPartition added = new TopicPartition("in", 2);
+        assertThat(after(0)).containsEntry(FIRST, 97_500L);
+        subscribed = Optional.empty();
+        assertThat(after(1000)).as("the partitions are unknown").containsEntry(FIRST, 97_500L);
+        subscribed = Optional.of(Set.of(FIRST, SECOND, added));
+        assertThat(after(1000)).as("nothing holds for the new one").containsEntry(FIRST, 97_500L);
+        assertThat(enrolling).contains(added);
+
+        enrolled.add(added);
+        assertThat(after(1000)).isEqualTo(Map.of(FIRST, 98_500L, SECOND, 98_500L));
+        assertThat(stopped).containsExactly(added);
+    }
+
+    @Test
+    void eachMomentGoesByTheLatenessThatTheStreamThenHas() {
+        assertThat(after(0)).containsEntry(FIRST, 97_500L);
+        stream = CompletableFuture.failedFuture(new IllegalStateException("no node answered"));
+        assertThat(after(30_000)).containsEntry(FIRST, 97_500L);
+        stream = new CompletableFuture<>();
+        assertThat(after(1000)).containsEntry(FIRST, 97_500L);
+        stream.complete(
+                new StreamSchema(STREAM.columns(), 0, List.of(1), -1, 1_000_000_000, null, 20_000, 10_000, 600_000));
+        assertThat(after(1000)).containsEntry(FIRST, 121_000L);
+    }
+
+    @Override
+    public Supplier<Optional<Set<TopicPartition>>> askForPartitions() {
+        return () -> subscribed;
+    }
+
+    @Override
+    public Map<TopicPartition, Long> endsOf(Set<TopicPartition> partitions, Duration patience) {
+        if (brokersAreDown) {
+            throw new TimeoutException();
+        }
+        return consumer.endOffsets(partitions);
     }
 
     @Override

@@ -300,6 +300,40 @@ class SinkIT {
         assertThat(JsonMapper.shared().readTree(result).path("rows")).hasToString("[[1,7]]");
     }
 
+    /** With Kafka's own setting, by which a consumer would hear of the partition after five minutes. */
+    @Test
+    void noSecondIsGivenUpForANewPartitionOrAnOpenTransaction() throws Exception {
+        cluster.apply(
+                MANIFEST.replace("NAME", "grown")
+                        .replace("clock: manual", "outage: {lateness: 15m, senders: declared}"),
+                false);
+        createTopic("grown");
+        createTopic("grown-refused");
+        connect("grown", Map.of("surety.sender", "plant", "consumer.override.metadata.max.age.ms", "300000"));
+        long enrolled = System.currentTimeMillis() / 1000;
+        deployment.await("an idle partition's progress", () -> progressOf("plant:grown-0") > enrolled);
+        admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(2)))
+                .all()
+                .get();
+        long grown = System.currentTimeMillis() / 1000;
+        deployment.await("the new partition's progress", () -> progressOf("plant:grown-1") > grown);
+
+        Map<String, Object> settings = Map.of("bootstrap.servers", Deployment.BROKER, "transactional.id", "grown");
+        try (KafkaProducer<String, String> slow =
+                new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            slow.initTransactions();
+            slow.beginTransaction();
+            slow.send(new ProducerRecord<>("grown", 1, null, null, "{\"ts\": " + grown + ", \"home\": 1, \"load\": 1}"))
+                    .get();
+            long opened = System.currentTimeMillis() / 1000;
+            // Well past the lateness.
+            Thread.sleep(5000);
+            assertThat(progressOf("plant:grown-1")).isLessThanOrEqualTo(opened);
+            slow.abortTransaction();
+            deployment.await("progress past the transaction", () -> progressOf("plant:grown-1") > opened);
+        }
+    }
+
     private static long progressOf(String sender) throws Exception {
         return JsonMapper.shared().readTree(cluster.view()).findValues("senders").stream()
                 .flatMap(JsonNode::valueStream)

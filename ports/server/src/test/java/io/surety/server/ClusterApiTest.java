@@ -20,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -144,6 +145,23 @@ class ClusterApiTest {
                     .view();
 
             assertThat(view).contains("\"serving\":true");
+        }
+    }
+
+    /** The silent node is not waited for: its call would take 5 s to fail, and only then would the others be asked. */
+    @Test
+    void aNodeThatServesIsFoundPastOneThatIsSilentAndOneThatDoesNot() throws IOException, InterruptedException {
+        cluster.gateways.getFirst().serving = false;
+        try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            List<String> urls = List.of(
+                    "http://127.0.0.1:" + silent.getLocalPort(),
+                    cluster.urls().get(0),
+                    cluster.urls().get(1));
+            var _ = api.view();
+            long startNs = System.nanoTime();
+
+            assertThat(api.at(urls).viewsUntilOneServes().getFirst().url()).isEqualTo(urls.getLast());
+            assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(5));
         }
     }
 

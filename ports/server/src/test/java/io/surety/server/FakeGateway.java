@@ -7,6 +7,7 @@ import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
 import io.surety.api.ClusterStatus;
+import io.surety.api.Declaration;
 import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
@@ -298,8 +299,9 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Long> declareProgress(String stream, String sender, long through) {
-        return note("declare " + stream + " " + sender + " " + through).thenApply(_ -> through);
+    public CompletableFuture<Declaration> declareProgress(
+            String stream, String sender, long through, @Nullable Long stamp) {
+        return note("declare " + stream + " " + sender + " " + through).thenApply(_ -> new Declaration(through, 0));
     }
 
     @Override

@@ -20,7 +20,8 @@ record ExportFile(Path partial, Path target) {
         Path target = Files.exists(out) ? out.toRealPath() : out.toAbsolutePath();
         Path folder = target.getParent();
         if (folder == null || !Files.isDirectory(folder) || (Files.exists(target) && !Files.isRegularFile(target))) {
-            throw new IllegalArgumentException("--out must name a file in a folder that exists, and " + out + " does not");
+            throw new IllegalArgumentException(
+                    "--out must name a file in a folder that exists, and " + out + " does not");
         }
         Path own = Files.createTempDirectory(folder, ".surety-export-");
         Path partial = own.resolve("partial");

@@ -105,9 +105,13 @@ final class IngestCommand implements Callable<Integer> {
         List<Source> sources = files.stream().map(Source::new).toList();
         checkArguments(sources);
         ClusterApi api = cluster.wholeCluster();
-        ClusterStatus status = Documents.status(api);
-        try (SuretyClient client =
-                SuretyClient.connect(List.of(status.node().ingest()), IN_ORDER.withCredentials(api.credentials()))) {
+        List<ClusterStatus> views = api.viewsUntilOneServes().stream()
+                .map(view -> Documents.status(api, view.json()))
+                .toList();
+        ClusterStatus status = views.getFirst();
+        List<String> seeds =
+                views.stream().map(view -> view.node().ingest()).distinct().toList();
+        try (SuretyClient client = SuretyClient.connect(seeds, IN_ORDER.withCredentials(api.credentials()))) {
             StreamWriter writer = client.writer(stream);
             Destination destination = Destination.of(writer, api.withPatience(PATIENCE), stream);
             checkClock(status, writer.schema());
@@ -117,6 +121,7 @@ final class IngestCommand implements Callable<Integer> {
                     refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
             boolean wallClock = status.streams().stream()
                     .anyMatch(each -> each.name().equals(stream) && each.clock().equals("wall"));
+            List<String> conclusion;
             try (report;
                     Progress progress = enrol(api, wallClock);
                     Inputs inputs = inputs(sources, writer.schema(), wallClock);
@@ -130,13 +135,21 @@ final class IngestCommand implements Callable<Integer> {
                             : Load.direct(destination, report)) {
                 boolean piped = inputs.isLive(sources.getLast());
                 if (progress != null && piped) {
-                    inputs.follow(sources.getLast(), new Relay(writer.schema(), InstantSource.system(), time -> {
-                        // A send that fails ends the load.
-                        var _ = progress.sentBefore(time, writer);
-                    }));
+                    inputs.follow(
+                            sources.getLast(),
+                            new Relay(
+                                    writer.schema(),
+                                    () -> client.schemaOf(stream),
+                                    mayBeAwaited(status),
+                                    InstantSource.system(),
+                                    time -> {
+                                        // A send that fails ends the load.
+                                        var _ = progress.sentBefore(time, writer);
+                                    }));
                 }
                 readAll(sources, inputs, load, writer.schema(), wallClock, stamp);
                 load.finish();
+                conclusion = load.conclusion();
                 if (progress != null) {
                     conclude(progress, writer, piped);
                 }
@@ -149,6 +162,7 @@ final class IngestCommand implements Callable<Integer> {
             } finally {
                 System.out.print(report.summary());
             }
+            conclusion.forEach(System.err::println);
             if (!replay && report.count(Verdict.LATE) > 0) {
                 System.out.println("To load old readings, declare a stream with 'clock: manual' and use --replay.");
             }
@@ -165,6 +179,12 @@ final class IngestCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--sender needs a wall clock, since a manual one holds nothing");
         }
         return sender == null ? null : Progress.enrol(api.withPatience(PATIENCE), stream, sender);
+    }
+
+    /** Whether seconds may have been held for an earlier run's backlog. */
+    private boolean mayBeAwaited(ClusterStatus status) {
+        List<ClusterStatus.SenderStatus> known = streamIn(status).senders();
+        return known == null || known.stream().anyMatch(each -> each.id().equals(sender));
     }
 
     /** A pipe also ends when its writer crashes, which may then come back with a backlog. */

@@ -30,12 +30,16 @@ final class NodeUrls {
         return Documents.status(api());
     }
 
-    /** The given nodes, then the others that they know of. */
+    /** A node that serves, if one is given. Then the other given nodes, and then those that it knows of. */
     ClusterApi wholeCluster() throws IOException, InterruptedException {
         ClusterApi api = api();
-        Stream<String> known = Documents.status(api).nodes().stream()
+        ClusterApi.View best = api.viewsUntilOneServes().getFirst();
+        Stream<String> known = Documents.status(api, best.json()).nodes().stream()
                 .map(ClusterStatus.NodeStatus::url)
                 .filter(url -> !url.isEmpty());
-        return api.at(Stream.concat(urls.stream(), known).distinct().toList());
+        return api.at(Stream.of(Stream.of(best.url()), api.urls().stream(), known)
+                .flatMap(some -> some)
+                .distinct()
+                .toList());
     }
 }

@@ -40,6 +40,10 @@ public record Roster(long enrolments, List<Sender> senders) {
         return senders.stream().filter(sender -> !sender.dropped());
     }
 
+    public boolean enrols(String id) {
+        return enrolled().anyMatch(sender -> sender.id.equals(id));
+    }
+
     /** Enrols a sender, or ends its silence. */
     public Roster hearing(String id, long through) {
         Optional<Sender> known =

@@ -272,6 +272,7 @@ public final class ControlReplica {
             return CompletableFuture.completedFuture(true);
         });
         office.serve(SenderCalls.DECLARE, call -> controller().senders().declare(call));
+        office.serve(SenderCalls.DECLARE_STAMPED, call -> controller().senders().declare(call));
         office.serve(SenderCalls.DISMISS, call -> controller().senders().dismiss(call));
         office.serve(SenderCalls.WATCH, call -> controller().senders().watch(call));
         office.serve(QueryCalls.OPEN, question -> controller().queries().open(question));
@@ -295,6 +296,11 @@ public final class ControlReplica {
             throw SuretyException.unavailable("the controller is changing over");
         }
         return controller;
+    }
+
+    /** No other controller has had it. */
+    long ledTerm() {
+        return ledTerm;
     }
 
     private void leaderChanged() {

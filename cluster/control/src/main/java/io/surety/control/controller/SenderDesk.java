@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -38,6 +39,9 @@ final class SenderDesk {
     private final Waiters watchers;
     /** By the id of each stream that has senders. */
     private final SortedMap<Long, SenderBook> books = new TreeMap<>();
+
+    /** How many there have been, by a hash of the sender's id. */
+    private final char[] dismissals = new char[1024];
 
     private long followedVersion = -1;
     private boolean ticking;
@@ -73,6 +77,20 @@ final class SenderDesk {
     }
 
     CompletableFuture<SenderCalls.Declared> declare(SenderCalls.Declare call) {
+        return declare(call, () -> true);
+    }
+
+    CompletableFuture<SenderCalls.StampedAnswer> declare(SenderCalls.Stamped stamped) {
+        SenderCalls.Declare call = stamped.declare();
+        long stamp = stampOf(call.sender());
+        if (stamped.stamp() != stamp && !stream(call.streamId()).roster().enrols(call.sender())) {
+            return CompletableFuture.completedFuture(new SenderCalls.StampedAnswer(null, stamp));
+        }
+        return declare(call, () -> stamped.stamp() == stampOf(call.sender()))
+                .thenApply(declared -> new SenderCalls.StampedAnswer(declared, stamp));
+    }
+
+    private CompletableFuture<SenderCalls.Declared> declare(SenderCalls.Declare call, BooleanSupplier mayEnrol) {
         checkAgainstClock(stream(call.streamId()), call.through());
         SenderBook book = books.get(call.streamId());
         if (book != null && book.isInGoodStanding(call.sender())) {
@@ -81,12 +99,25 @@ final class SenderDesk {
         Roster.Sender known = book == null ? null : book.hear(call.sender(), call.through());
         long through = known == null ? call.through() : known.through();
         watchers.wake();
-        return Async.map(
-                loop, edit(call.streamId(), roster -> roster.hearing(call.sender(), through)), _ -> hear(call));
+        // A dismissal may be ahead of it in the queue.
+        UnaryOperator<Roster> hearing = roster -> mayEnrol.getAsBoolean() || roster.enrols(call.sender())
+                ? roster.hearing(call.sender(), through)
+                : roster;
+        return Async.map(loop, edit(call.streamId(), hearing), _ -> hear(call));
     }
 
     CompletableFuture<Long> dismiss(SenderCalls.Dismiss call) {
+        dismissals[slotOf(call.sender())]++;
         return edit(call.streamId(), roster -> roster.without(call.sender(), call.lastNumber()));
+    }
+
+    /** Nothing of it is committed, since a sender that is alive simply asks again. */
+    private long stampOf(String sender) {
+        return replica.ledTerm() << Character.SIZE | dismissals[slotOf(sender)];
+    }
+
+    private int slotOf(String sender) {
+        return Math.floorMod(sender.hashCode(), dismissals.length);
     }
 
     CompletableFuture<SenderCalls.Standing> watch(SenderCalls.Watch call) {

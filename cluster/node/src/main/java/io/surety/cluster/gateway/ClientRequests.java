@@ -3,6 +3,7 @@ package io.surety.cluster.gateway;
 import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
+import io.surety.api.Declaration;
 import io.surety.api.IssuedToken;
 import io.surety.api.NodeAddress;
 import io.surety.api.RecordReport;
@@ -78,7 +79,8 @@ public final class ClientRequests {
         this.partitions = new PartitionSync(links);
         partitions.serve(control);
         this.announcer = new Announcer(links, control);
-        this.senders = new SenderRequests(loop, control, announcer);
+        this.senders =
+                new SenderRequests(loop, control, announcer, links.peers().level());
         this.subscriptions = new Subscriptions(services);
         this.past = new PastReads(services);
         this.queries = new OneOffQueries(services, subscriptions::start);
@@ -250,9 +252,10 @@ public final class ClientRequests {
         return CompletableFuture.completedFuture(null);
     }
 
-    public CompletableFuture<Long> declareProgress(String name, String sender, long through) {
+    public CompletableFuture<Declaration> declareProgress(
+            String name, String sender, long through, @Nullable Long stamp) {
         checkClockTime("through", through, 1000);
-        return Async.then(loop, findStream(name), stream -> senders.declare(stream, sender, through));
+        return Async.then(loop, findStream(name), stream -> senders.declare(stream, sender, through, stamp));
     }
 
     public CompletableFuture<ControlState> dismissSender(String name, String sender) {

@@ -1,17 +1,21 @@
 package io.surety.cluster.gateway;
 
+import io.surety.api.Declaration;
+import io.surety.api.Release;
 import io.surety.control.SenderCalls;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.view.Announcer;
 import io.surety.control.view.ControlView;
 import io.surety.mesh.Async;
+import io.surety.mesh.Level;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Takes senders' progress to the controller, and answers an enrolment once the partitions know of it. Used on the main loop. */
 final class SenderRequests {
@@ -23,21 +27,31 @@ final class SenderRequests {
     private final Loop loop;
     private final ControlView control;
     private final Announcer announcer;
+    private final Level level;
     private final Map<Long, Announcement> newestByStream = new HashMap<>();
 
-    SenderRequests(Loop loop, ControlView control, Announcer announcer) {
+    SenderRequests(Loop loop, ControlView control, Announcer announcer, Level level) {
         this.loop = loop;
         this.control = control;
         this.announcer = announcer;
+        this.level = level;
     }
 
-    CompletableFuture<Long> declare(StreamEntry stream, String sender, long through) {
+    CompletableFuture<Declaration> declare(StreamEntry stream, String sender, long through, @Nullable Long stamp) {
         check(stream, sender);
         SenderCalls.Declare call = new SenderCalls.Declare(stream.id(), sender, through);
-        return Async.then(
-                loop,
-                control.ask(SenderCalls.DECLARE, call, ControlView.PATIENCE_MS),
-                declared -> announce(stream.id(), declared).thenApply(_ -> declared.through()));
+        CompletableFuture<SenderCalls.StampedAnswer> answered = stamp == null || level.value() < Release.SECOND_LEVEL
+                ? control.ask(SenderCalls.DECLARE, call, ControlView.PATIENCE_MS)
+                        .thenApply(declared -> new SenderCalls.StampedAnswer(declared, 0))
+                : control.ask(
+                        SenderCalls.DECLARE_STAMPED, new SenderCalls.Stamped(call, stamp), ControlView.PATIENCE_MS);
+        return Async.then(loop, answered, answer -> {
+            SenderCalls.Declared declared = answer.declared();
+            return declared == null
+                    ? CompletableFuture.completedFuture(new Declaration(null, answer.stamp()))
+                    : announce(stream.id(), declared)
+                            .thenApply(_ -> new Declaration(declared.through(), answer.stamp()));
+        });
     }
 
     /** The stream must be as it was after the request came. */

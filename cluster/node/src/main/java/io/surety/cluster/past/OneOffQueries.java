@@ -77,7 +77,8 @@ public final class OneOffQueries {
 
     /** Empty unless it is a user's stream or table. */
     private static Stream<StreamEntry> streamOf(Source source, ClusterMap map) {
-        return map.stream(source.name()).stream().filter(stream -> source.kind() == Source.Kind.STREAM && !stream.derived());
+        return map.stream(source.name()).stream()
+                .filter(stream -> source.kind() == Source.Kind.STREAM && !stream.derived());
     }
 
     /** Inner steps come and go with the queries that need them. A task's id outlasts its revisions. */

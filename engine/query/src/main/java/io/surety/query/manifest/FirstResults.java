@@ -5,7 +5,11 @@ import io.surety.query.graph.Vertex;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /** Follows one slide of a stream through the graph, to the first result of each task that holds its readings. */
 public final class FirstResults {
@@ -39,13 +43,15 @@ public final class FirstResults {
         }
     }
 
-    /** The latest of them, or the slide itself if no task reads the stream. */
-    public static long latest(Manifest manifest, String stream, long slide) {
+    /** Their ends, or the slide itself if no task reads the stream. */
+    public static SortedSet<Long> ends(Manifest manifest, String stream, long slide) {
         FirstResults results = new FirstResults(manifest.withInner());
         results.slides.put(Source.stream(stream), slide);
-        return manifest.tasks().stream()
-                .mapToLong(task -> results.slideAt(Source.task(task.name())))
-                .reduce(slide, Math::max);
+        SortedSet<Long> ends = manifest.tasks().stream()
+                .map(task -> results.slideAt(Source.task(task.name())))
+                .filter(end -> end >= slide)
+                .collect(Collectors.toCollection(TreeSet::new));
+        return ends.isEmpty() ? new TreeSet<>(Set.of(slide)) : ends;
     }
 
     private long slideAt(Source node) {

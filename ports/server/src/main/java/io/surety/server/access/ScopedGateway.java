@@ -4,6 +4,7 @@ import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
 import io.surety.api.ClusterStatus;
+import io.surety.api.Declaration;
 import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
@@ -225,8 +226,9 @@ record ScopedGateway(MeteredGateway node, ScopedCaller caller) implements Gatewa
     }
 
     @Override
-    public CompletableFuture<Long> declareProgress(String stream, String sender, long through) {
-        return call(Reach.SEND_EVERY_KEY, stream, () -> node.declareProgress(stream, sender, through));
+    public CompletableFuture<Declaration> declareProgress(
+            String stream, String sender, long through, @Nullable Long stamp) {
+        return call(Reach.SEND_EVERY_KEY, stream, () -> node.declareProgress(stream, sender, through, stamp));
     }
 
     @Override
@@ -309,6 +311,11 @@ record ScopedGateway(MeteredGateway node, ScopedCaller caller) implements Gatewa
             @Override
             public CompletableFuture<Boolean> dropped() {
                 return lines.dropped();
+            }
+
+            @Override
+            public List<Long> inputIds() {
+                return lines.inputIds();
             }
 
             @Override

@@ -10,6 +10,7 @@ import io.surety.query.Json;
 import io.surety.query.manifest.FirstResults;
 import io.surety.query.manifest.Manifest;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -74,11 +75,14 @@ record ClockCall(Gateway gateway) {
     private CompletableFuture<Reply> closeWindows(
             String stream, long slide, @Nullable Long limitMs, ClockMove call, Ticket ticket) {
         return tasksOlderThan(ticket).thenCompose(manifest -> {
-            long windowEnd = FirstResults.latest(manifest, stream, slide);
+            SortedSet<Long> ends = FirstResults.ends(manifest, stream, slide);
+            long windowEnd = ends.getLast();
             long seal = limitMs == null ? windowEnd : Math.min(windowEnd, Math.floorDiv(limitMs, 1000));
             return gateway.moveClock(stream, new ClockMove(null, seal, call.load(), call.seenMs()), ticket)
-                    .thenApply(state ->
-                            Reply.ok(Json.MAPPER.<ObjectNode>valueToTree(state).put("window_end", windowEnd)));
+                    .thenApply(state -> Reply.ok(Json.MAPPER
+                            .<ObjectNode>valueToTree(state)
+                            .put("window_end", windowEnd)
+                            .putPOJO("window_ends", ends)));
         });
     }
 

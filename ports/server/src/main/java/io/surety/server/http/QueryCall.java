@@ -35,7 +35,10 @@ record QueryCall(Gateway gateway, Executor compiler) {
                                         current -> request.gateway()
                                                 .query(compile(request, sql, current, ticket), from, until, ticket),
                                         compiler))
-                .thenApply(lines -> new Reply.Lines(progress ? new PastCall.Ended(lines) : lines, Map.of("Surety-Inputs", Long.toHexString(gateway.clusterId()) + lines.inputIds()), true));
+                .thenApply(lines -> new Reply.Lines(
+                        progress ? new PastCall.Ended(lines) : lines,
+                        Map.of("Surety-Inputs", Long.toHexString(gateway.clusterId()) + lines.inputIds()),
+                        true));
     }
 
     private static TaskDefinition compile(Request request, String sql, Manifest whole, Ticket ticket) {

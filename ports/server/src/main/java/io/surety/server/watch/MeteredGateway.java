@@ -8,6 +8,7 @@ import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
 import io.surety.api.ClusterStatus;
+import io.surety.api.Declaration;
 import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
@@ -279,8 +280,9 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Long> declareProgress(String stream, String sender, long through) {
-        return node.declareProgress(stream, sender, through);
+    public CompletableFuture<Declaration> declareProgress(
+            String stream, String sender, long through, @Nullable Long stamp) {
+        return node.declareProgress(stream, sender, through, stamp);
     }
 
     @Override

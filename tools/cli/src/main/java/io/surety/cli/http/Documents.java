@@ -18,8 +18,12 @@ public final class Documents {
 
     /** The view of the first node that answers, whether or not it is serving. */
     public static ClusterStatus status(ClusterApi api) throws InterruptedException {
+        return status(api, api.view());
+    }
+
+    public static ClusterStatus status(ClusterApi api, String view) {
         try {
-            return Json.MAPPER.readValue(api.view(), ClusterStatus.class);
+            return Json.MAPPER.readValue(view, ClusterStatus.class);
         } catch (JacksonException e) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, api.urls() + " does not answer as a Surety node does");
         }

@@ -6,8 +6,13 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClockDriver implements TimeSorter.RowSink, Closeable {
     private static final int MANY_CLOCK_MOVES = 300;
+
+    /** How far past the newest row a window may always end, and still be closed. */
+    private static final long NEAR_MS = Duration.ofHours(1).toMillis();
 
     private final StreamSchema schema;
     private final Timeline.Span span;
@@ -26,6 +34,7 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
     private final ClosedRows closedRows;
     private final InFlight inFlight;
     private final OpenWeight weight;
+    private final Gaps gaps = new Gaps();
     private final long stepMs;
     private final long closedAtStart;
     private Batch batch;
@@ -70,9 +79,13 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
             batchFromMs = fromMs;
         }
         batch.add(from, row);
+        if (span.firstMs() <= timeMs && timeMs <= span.lastMs()) {
+            gaps.add(timeMs);
+        }
     }
 
-    void finish() throws IOException, InterruptedException {
+    /** Returns where it has left the clock and the last windows, in words. */
+    List<String> finish() throws IOException, InterruptedException {
         send();
         closedRows.finish();
         awaitVerdicts();
@@ -82,17 +95,32 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
                             + " beyond a gap after " + Instant.ofEpochMilli(span.lastMs())
                             + ". If their times are right, load again with a --max-gap-days that spans it.");
         }
+        List<String> conclusion = new ArrayList<>();
         if (newestMs != Long.MIN_VALUE && !settings.keepOpen()) {
-            long lastSlide = lastSlideToSeal();
-            notes.record(load -> {
-                if (!destination.closeWindows(newestMs, lastSlide, load)) {
-                    settings.messages()
-                            .accept("Windows that end after " + Instant.ofEpochSecond(lastSlide)
-                                    + " stay open, since they may yet get readings.");
-                }
-            });
+            closeWindows(conclusion);
         } else {
             callClock(null, null);
+        }
+        if (nowMs != Long.MIN_VALUE) {
+            conclusion.addFirst("The stream's clock is at " + Instant.ofEpochMilli(nowMs) + ".");
+        }
+        return conclusion;
+    }
+
+    /** The clock stops at the end of a window. To go part of the way through the next would only make its readings late. */
+    private void closeWindows(List<String> conclusion) throws InterruptedException {
+        long lastSlide = lastSlideToSeal();
+        long nearSlide = Math.floorDiv(newestMs + Math.max(NEAR_MS, gaps.recurringMs()), 1000);
+        NavigableSet<Long> ends = new TreeSet<>();
+        notes.record(load -> ends.addAll(
+                destination.closeWindows(newestMs, Math.min(StreamSchema.slideOf(newestMs), lastSlide), load)));
+        callClock(null, ends.floor(Math.min(nearSlide, lastSlide)));
+        Long open =
+                ends.higher(Math.max(Math.min(nearSlide, lastSlide), Math.floorDiv(nowMs - schema.latenessMs(), 1000)));
+        if (open != null) {
+            conclusion.add("The window that ends at " + Instant.ofEpochSecond(open)
+                    + " stays open, with any longer ones, since it may yet get readings. To close it, load later rows,"
+                    + " or POST {\"seal\": " + open + "} to /v1/streams/NAME/clock.");
         }
     }
 

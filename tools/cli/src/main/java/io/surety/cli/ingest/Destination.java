@@ -8,7 +8,9 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdicts;
 import io.surety.query.Json;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,8 +24,8 @@ public interface Destination {
 
     ClockState moveClock(ClockMove move) throws InterruptedException;
 
-    /** Seals as far as each task needs to make a result that holds this time, up to a limit. Returns whether that sufficed. */
-    boolean closeWindows(long timeMs, long lastSlide, ClockMove.Progress load) throws InterruptedException;
+    /** Seals as far as each task needs to make a result that holds this time, up to a limit. Returns those results' ends. */
+    List<Long> closeWindows(long timeMs, long lastSlide, ClockMove.Progress load) throws InterruptedException;
 
     static Destination of(StreamWriter writer, ClusterApi api, String stream) {
         return new Destination() {
@@ -50,13 +52,13 @@ public interface Destination {
             }
 
             @Override
-            public boolean closeWindows(long timeMs, long lastSlide, ClockMove.Progress load)
+            public List<Long> closeWindows(long timeMs, long lastSlide, ClockMove.Progress load)
                     throws InterruptedException {
                 ObjectNode body = Json.MAPPER.createObjectNode().put("close", BigDecimal.valueOf(timeMs, 3));
-                if (lastSlide < Timeline.YEAR_2200_MS / 1000) {
-                    body.put("not_past", lastSlide);
-                }
-                return call(body, load).path("window_end").longValue() <= lastSlide;
+                JsonNode reply = call(body.put("not_past", lastSlide), load);
+                return Stream.concat(reply.path("window_ends").valueStream(), Stream.of(reply.path("window_end")))
+                        .map(JsonNode::longValue)
+                        .toList();
             }
 
             private JsonNode call(ObjectNode body, ClockMove.@Nullable Progress load) throws InterruptedException {

@@ -3,6 +3,7 @@ package io.surety.cli.ingest;
 import io.surety.text.Chunk;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 
 /** Takes the rows of some files to a stream, and reports them. */
 public interface Load extends Closeable {
@@ -16,6 +17,11 @@ public interface Load extends Closeable {
 
     /** Follows the last file, if all could be read. */
     default void finish() throws IOException, InterruptedException {}
+
+    /** What to tell the user after the report of a finished load. */
+    default List<String> conclusion() {
+        return List.of();
+    }
 
     /** Sends rows as they are read. If a text breaks off, closing still reports the rows that were sent. */
     static Load direct(Destination destination, Report report) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class Replay implements Load {
     private final Settings settings;
     private final TimeSorter sorter;
     private final Timeline timeline;
+    private List<String> conclusion = List.of();
     private int file = -1;
     private long fileLastMs = Long.MIN_VALUE;
 
@@ -105,8 +107,13 @@ public final class Replay implements Load {
         ClockState settled = LastRows.settleAll(clock, schema, destination, settings);
         try (ClockDriver driver = new ClockDriver(schema, settled, span, destination, report, settings)) {
             sorter.drainTo(driver);
-            driver.finish();
+            conclusion = driver.finish();
         }
+    }
+
+    @Override
+    public List<String> conclusion() {
+        return conclusion;
     }
 
     @Override

@@ -78,6 +78,7 @@ class LoadTest {
 
         StreamSchema schema = SCHEMA;
         long windowSeconds = 1;
+        long shortWindowSeconds = 1;
         long startMs;
         long closedMs;
         Runnable onFlush = () -> {};
@@ -165,11 +166,12 @@ class LoadTest {
         }
 
         @Override
-        public boolean closeWindows(long timeMs, long lastSlide, ClockMove.Progress load) throws InterruptedException {
+        public List<Long> closeWindows(long timeMs, long lastSlide, ClockMove.Progress load)
+                throws InterruptedException {
             closedMs = timeMs;
             long end = Math.ceilDiv(StreamSchema.slideOf(timeMs), windowSeconds) * windowSeconds;
             var _ = moveClock(new ClockMove(null, Math.min(end, lastSlide), load));
-            return end <= lastSlide;
+            return List.of(end, Math.ceilDiv(StreamSchema.slideOf(timeMs), shortWindowSeconds) * shortWindowSeconds);
         }
 
         /** Returns what restores it. */
@@ -191,6 +193,7 @@ class LoadTest {
     private final ManualStream stream = new ManualStream();
     private final StringWriter refused = new StringWriter();
     private final List<String> notes = new ArrayList<>();
+    private List<String> conclusion = List.of();
     private @Nullable Duration maxGap;
     private LiveGzip.Overdue overdue = PipeTest.NEVER;
     private boolean skipOld;
@@ -244,6 +247,7 @@ class LoadTest {
                 }
             }
             load.finish();
+            conclusion = load.conclusion();
             return report.summary();
         }
     }
@@ -380,6 +384,28 @@ class LoadTest {
         assertThatThrownBy(() -> replay(file(Stream.of(0L, 80_000L))))
                 .isInstanceOf(SuretyException.class)
                 .hasMessage("no room");
+    }
+
+    /** A day ends at 6400, and the other task's windows are of 100 s. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2700 2800               | 6400  | false
+            2600 2750               | 2800  | true
+            6300 6350 6410          | 6500  | true
+            -166400 -80000 6400     | 92800 | false
+            -900000 6300 6350 6410  | 6500  | true
+            """)
+    void aLastWindowIsClosedOnlyIfTheDataNearlyReachesItsEnd(String seconds, long closed, boolean staysOpen)
+            throws IOException, InterruptedException {
+        stream.windowSeconds = 86_400;
+        stream.shortWindowSeconds = 100;
+        assertThat(replay(file(Stream.of(seconds.split(" ")).map(Long::valueOf))))
+                .contains(" 0 refused");
+
+        assertThat(stream.closed()).isEqualTo(START + closed);
+        assertThat(conclusion.getFirst())
+                .contains(Instant.ofEpochSecond(START + closed).toString());
+        assertThat(String.join(" ", conclusion).contains("\"seal\"")).isEqualTo(staysOpen);
     }
 
     @Test

@@ -22,43 +22,44 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class RelayTest {
-    private static final StreamSchema SCHEMA = new StreamSchema(
-            List.of(new Column("ts", ColumnType.TIMESTAMP), new Column("id", ColumnType.BIGINT)),
-            0,
-            List.of(1),
-            -1,
-            1000,
-            null,
-            4000,
-            10_000,
-            600_000);
+    private static final StreamSchema SCHEMA = schema(4000);
 
     private final BlockingQueue<Long> told = new LinkedBlockingQueue<>();
     private volatile long nowSecond = 100;
-    private final Relay relay =
-            new Relay(SCHEMA, () -> Instant.ofEpochSecond(nowSecond), time -> told.add(time.getEpochSecond()));
+    private volatile StreamSchema present = SCHEMA;
+    private Relay relay = relay(false);
 
-    private void sendRowOf(long second) {
-        ReadingBatch rows = new ReadingBatch(SCHEMA, 1);
-        rows.longs(0)[rows.addRow()] = second * 1000;
-        relay.noteSent(rows);
+    private static StreamSchema schema(long latenessMs) {
+        return new StreamSchema(
+                List.of(new Column("ts", ColumnType.TIMESTAMP), new Column("id", ColumnType.BIGINT)),
+                0,
+                List.of(1),
+                -1,
+                1000,
+                null,
+                latenessMs,
+                10_000,
+                600_000);
     }
 
-    @Test
-    void anEmptyMomentDeclaresNeitherPastTheLastRowNorPastTheClock() {
-        relay.noteEmpty();
-        sendRowOf(50);
-        assertThat(told).isEmpty();
-        relay.noteEmpty();
-        relay.noteEmpty();
-        sendRowOf(500);
-        relay.noteEmpty();
-        assertThat(told).containsExactly(48L, 98L);
+    private Relay relay(boolean awaited) {
+        return new Relay(
+                SCHEMA,
+                () -> CompletableFuture.completedFuture(present),
+                awaited,
+                () -> Instant.ofEpochSecond(nowSecond),
+                time -> told.add(time.getEpochSecond()));
     }
 
-    @Test
-    void aQuietPipeFollowsTheClockUnlessItHasBytesThatItsReaderHasYetToSee() throws Exception {
-        Stalled pipe = new Stalled();
+    private void sendEachAlone(long... seconds) {
+        for (long second : seconds) {
+            sendRowOf(second);
+            relay.noteEmpty();
+        }
+    }
+
+    /** Returns once its reader waits for the first byte. */
+    private CompletableFuture<InputStream> open(Stalled pipe) throws InterruptedException {
         CompletableFuture<InputStream> text = new CompletableFuture<>();
         Thread.ofVirtual().start(() -> {
             try {
@@ -68,6 +69,61 @@ class RelayTest {
             }
         });
         pipe.reading.acquire();
+        return text;
+    }
+
+    private void sendRowOf(long second) {
+        ReadingBatch rows = new ReadingBatch(SCHEMA, 1);
+        rows.longs(0)[rows.addRow()] = second * 1000;
+        relay.noteSent(rows);
+    }
+
+    @Test
+    void anEmptyMomentDeclaresNeitherPastTheLastRowsNorPastTheClock() {
+        relay.noteEmpty();
+        List.of(50, 50, 50).forEach(this::sendRowOf);
+        assertThat(told).isEmpty();
+        relay.noteEmpty();
+        relay.noteEmpty();
+        sendEachAlone(105, 105, 105, 105);
+        assertThat(told).containsExactly(48L, 98L);
+    }
+
+    @Test
+    void aDeviceWithAWrongClockNeitherGivesUpABacklogNorHoldsIt() {
+        sendEachAlone(3700, 3700, 3700, 50, 50, 99, 50, 3701, 1);
+        assertThat(told).containsExactly(48L);
+        nowSecond = 102;
+        sendEachAlone(60, 60, 1, 60);
+        assertThat(told).containsExactly(48L, 58L);
+    }
+
+    @Test
+    void itGoesByThePresentLateness() {
+        present = schema(20_000);
+        sendEachAlone(50, 50, 50);
+        present = schema(2000);
+        sendEachAlone(51, 51, 51, 51);
+        assertThat(told).containsExactly(40L, 50L);
+    }
+
+    @Test
+    void aPipeThatIsWaitedForIsNotQuietBeforeItsFirstByte() throws Exception {
+        relay = relay(true);
+        Stalled pipe = new Stalled();
+        CompletableFuture<InputStream> text = open(pipe);
+        nowSecond = 110;
+        pipe.awaitLooks();
+        pipe.awaitLooks();
+        assertThat(told).isEmpty();
+        pipe.woken.complete(null);
+        text.get().close();
+    }
+
+    @Test
+    void aQuietPipeFollowsTheClockUnlessItHasBytesThatItsReaderHasYetToSee() throws Exception {
+        Stalled pipe = new Stalled();
+        CompletableFuture<InputStream> text = open(pipe);
         nowSecond = 110;
         assertThat(told.take()).isEqualTo(108);
 
