@@ -411,7 +411,7 @@ class NewLeader(Period):
 
 @dataclass
 class Move(Period):
-    """A wait for a new node to be given replicas, or for a draining one to hold none."""
+    """A wait that must end, as for a new node to be given replicas, or for a draining one to hold none."""
 
     what: str
     done: bool

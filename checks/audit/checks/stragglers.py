@@ -8,6 +8,7 @@ from typing import Any
 from audit.checks.evidence import Evidence
 from audit.job import LATENESS_S
 from audit.record import Straggler
+from audit.waiting import CALM_SLIDES
 
 # Each is due 1 s after its close, so a wait for a pause of 2 s shows in a label.
 EXACT_TASKS = ["ledger", "outliers", "outliers_lenient", "median_long"]
@@ -19,6 +20,16 @@ Labels = Callable[[str], Mapping[int, Mapping[str, Any]]]
 def went_unnoticed(pause: Straggler, labels: Labels) -> bool:
     """Whether every slide that closed in the pause was exact and on time."""
     slides = range(math.ceil(pause.start) - LATENESS_S, math.ceil(pause.end) - LATENESS_S)
+    return _as_declared(slides, labels)
+
+
+def keeps_up(labels: Labels) -> bool:
+    """Whether the latest results were exact and on time."""
+    newest = min(max(labels(task), default=0) for task in EXACT_TASKS)
+    return _as_declared(range(newest - CALM_SLIDES + 1, newest + 1), labels)
+
+
+def _as_declared(slides: range, labels: Labels) -> bool:
     given = [by_slide.get(slide) for by_slide in map(labels, EXACT_TASKS) for slide in slides]
     return all(label and label["level"] == "exact" and not label["delayed"] for label in given)
 

@@ -3,7 +3,7 @@
 import signal
 import time
 
-from audit.checks.stragglers import went_unnoticed
+from audit.checks.stragglers import keeps_up, went_unnoticed
 from audit.faults import cuts, moves
 from audit.faults.stage import Stage
 from audit.job import CHECKED, LATENESS_S
@@ -79,6 +79,9 @@ def _pause_until_unnoticed(stage: Stage, node: Node) -> None:
         return node.id
 
     for _ in range(MOST_PAUSES_A_NODE):
+        # A cluster that is late already says nothing about the node.
+        if not stage.await_move("timely results before a pause", lambda: keeps_up(stage.clients.labels)):
+            return
         stage.inject(straggler)
         if went_unnoticed(pauses[-1], stage.clients.labels):
             return
