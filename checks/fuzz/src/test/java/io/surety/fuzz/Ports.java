@@ -3,6 +3,7 @@ package io.surety.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.server.http.Compilers;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
@@ -77,7 +78,7 @@ final class Ports {
     private final Merger merger = new Merger(gateway, executor);
     private final MemoryBudget budget = new MemoryBudget(new HeapBudget(1 << 30), 64 << 20);
     private final Endpoints endpoints =
-            new Endpoints(gateway, merger, registry, new Parsers(executor, executor), executor, Receivers.NONE);
+            new Endpoints(gateway, merger, registry, new Parsers(executor, executor), executor, new Compilers(executor, executor), Receivers.NONE);
     private final Gatekeeper keeper = new Gatekeeper(Access.OPEN, gateway);
     private final HttpPort http =
             new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), keeper, budget);

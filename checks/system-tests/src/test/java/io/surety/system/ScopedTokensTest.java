@@ -5,6 +5,7 @@ import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.server.http.Compilers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.api.Gateway;
 import io.surety.cli.local.NodePorts;
@@ -339,6 +340,7 @@ class ScopedTokensTest {
                                     registry,
                                     new Parsers(loop, loop),
                                     loop,
+                                    new Compilers(loop, loop),
                                     Receivers.NONE)
                             .calls())
                     .as("say in CALLS who may make a new call")

@@ -1,5 +1,7 @@
 package io.surety.server;
 
+import io.surety.server.http.Compilers;
+import java.time.Duration;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -44,6 +46,8 @@ public final class Server implements AutoCloseable {
     /** A connection that overflows its queue waits a second or more to try again. By Linux's default, each holds 4,096. */
     private static final int MQTT_ACCEPT_QUEUES = 8;
 
+    private static final Duration COMPILING_CPU = Duration.ofSeconds(20);
+
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     // A thread of its own, so that the kernel's queues are emptied whatever else is busy.
@@ -63,8 +67,10 @@ public final class Server implements AutoCloseable {
             Executors.newFixedThreadPool(Math.min(CORES, 4), new DefaultThreadFactory("http-parse-large", true));
     private final ScheduledExecutorService statusLog =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("status-log", true));
-    private final ExecutorService compiler =
-            Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-compile", true));
+    private final ExecutorService documents =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-documents", true));
+    private final CompilerThread adminsCompiler = new CompilerThread("compile-admin", statusLog, COMPILING_CPU);
+    private final CompilerThread othersCompiler = new CompilerThread("compile", statusLog, COMPILING_CPU);
     private final ScheduledExecutorService sweeping =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("token-sweep", true));
     private final EventLoopGroup addedLoops = loops("added-io", 1);
@@ -143,7 +149,8 @@ public final class Server implements AutoCloseable {
                 merger,
                 registry,
                 new Parsers(server.parsers, server.largeParsers),
-                server.compiler,
+                server.documents,
+                new Compilers(server.adminsCompiler, server.othersCompiler),
                 receivers);
 
         ClientFiles files = server.files;
@@ -229,7 +236,9 @@ public final class Server implements AutoCloseable {
         keeping.shutdownNow();
         parsers.shutdownNow();
         largeParsers.shutdownNow();
-        compiler.shutdownNow();
+        documents.shutdownNow();
+        adminsCompiler.close();
+        othersCompiler.close();
         statusLog.shutdownNow();
         sweeping.shutdownNow();
     }

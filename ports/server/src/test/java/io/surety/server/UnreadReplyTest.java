@@ -3,6 +3,7 @@ package io.surety.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.server.http.Compilers;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -44,6 +45,7 @@ class UnreadReplyTest {
                 registry,
                 new Parsers(Runnable::run, Runnable::run),
                 Runnable::run,
+                new Compilers(Runnable::run, Runnable::run),
                 Receivers.NONE);
         new HttpPort(
                         endpoints,

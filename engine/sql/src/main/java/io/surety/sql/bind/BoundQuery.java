@@ -12,7 +12,7 @@ public record BoundQuery(Relation result, List<GlobalValue> globals, List<Relati
     /** Parses, validates and binds a query, or throws a {@link Refusal}. */
     public static BoundQuery of(String sql, Catalog catalog) {
         try {
-            return new QueryBinder(new ValidatedSql(sql, catalog), catalog).bind();
+            return Effort.toBind(() -> new QueryBinder(new ValidatedSql(sql, catalog), catalog).bind());
         } catch (StackOverflowError tooDeep) {
             throw new Refusal("the query is nested too deeply");
         }

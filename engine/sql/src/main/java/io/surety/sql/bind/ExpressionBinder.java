@@ -33,7 +33,9 @@ final class ExpressionBinder {
     Expression bind(SqlNode node) {
         try {
             Expression bound = leaves.apply(consumed.node(node));
-            if (bound == null) {
+            if (bound != null) {
+                Effort.spendOn(bound);
+            } else {
                 bound = switch (node) {
                     case SqlLiteral literal -> Literals.of(literal);
                     case SqlCall call -> call(call);

@@ -23,6 +23,7 @@ public record Relation(
     /** A named column. */
     public record Field(String name, Expression value) {
         static List<Field> mapped(List<Field> fields, UnaryOperator<Expression> change) {
+            fields.forEach(field -> Effort.spendOn(field.value));
             return fields.stream()
                     .map(field -> new Field(field.name, change.apply(field.value)))
                     .toList();

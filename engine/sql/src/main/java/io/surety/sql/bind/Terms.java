@@ -139,6 +139,7 @@ public final class Terms {
     }
 
     static void checkSize(@Nullable Expression expression) {
+        Effort.requireTime();
         if (expression != null) {
             countTerms(expression, 0);
         }

@@ -15,7 +15,6 @@ import org.apache.calcite.jdbc.CalciteSchema;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
-import org.apache.calcite.rel.type.RelDataTypeSystem;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.SqlCall;
@@ -35,14 +34,12 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
-import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.util.SqlOperatorTables;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 import org.apache.calcite.sql.validate.SqlDelegatingConformance;
 import org.apache.calcite.sql.validate.SqlValidator;
-import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
 /** A query that Calcite has parsed and validated: every column is qualified, stars are expanded, grouping is legal. */
@@ -81,7 +78,7 @@ final class ValidatedSql {
         TimeZones zones = new TimeZones(sql, PARSER);
         respelling = new Respelling(zones);
         SqlNode parsed = Objects.requireNonNull(parse(zones.text()).accept(respelling));
-        RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
+        BoundedValidator.Types types = new BoundedValidator.Types();
         CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
         List<String> streams =
                 catalog.streams().stream().map(StreamDefinition::name).toList();
@@ -94,7 +91,7 @@ final class ValidatedSql {
                     return new Relations(catalog).named(task);
                 })));
         var connection = CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false");
-        validator = SqlValidatorUtil.newValidator(
+        validator = new BoundedValidator(
                 OPERATORS, new CalciteCatalogReader(schema, List.of(), types, connection), types, VALIDATOR);
         try {
             root = validator.validate(parsed);
@@ -108,8 +105,8 @@ final class ValidatedSql {
                     invalid.getPosLine(),
                     invalid.getPosColumn(),
                     Hints.ofValidation(firstLine(cause), quoted, catalog));
-        } catch (Refusal | SuretyException ofTaskThatIsRead) {
-            throw ofTaskThatIsRead;
+        } catch (Refusal | SuretyException explained) {
+            throw explained;
         } catch (RuntimeException | AssertionError unexplained) {
             // Calcite's parser takes forms that its validator has no rule, and no message, for.
             throw new Refusal(parsed, "this form of query is not supported");
@@ -180,6 +177,7 @@ final class ValidatedSql {
         if (statements.size() != 1 || !statements.get(0).isA(SqlKind.QUERY)) {
             throw new Refusal(statements.getLast(), "a task is one SELECT query");
         }
+        Effort.measure(statements.get(0));
         return Objects.requireNonNull(statements.get(0).accept(new TrailingPoints(sql, PARSER)));
     }
 

@@ -58,7 +58,8 @@ public final class Endpoints {
             Merger merger,
             PrometheusRegistry registry,
             Parsers parsers,
-            Executor compiler,
+            Executor documents,
+            Compilers compilers,
             Receivers receivers) {
         this.gateway = gateway;
         ReadingsCall readings = new ReadingsCall(
@@ -68,12 +69,12 @@ public final class Endpoints {
                 merger,
                 parsers,
                 new LargeBodies(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
-        ManifestCalls manifests = new ManifestCalls(gateway, compiler, receivers);
+        ManifestCalls manifests = new ManifestCalls(gateway, documents, compilers, receivers);
         ControlCalls control = new ControlCalls(gateway);
-        MetricsCall metrics = new MetricsCall(gateway, registry, compiler);
+        MetricsCall metrics = new MetricsCall(gateway, registry, documents);
         HealthCall health = new HealthCall(gateway);
-        RefusedCalls refused = new RefusedCalls(gateway, compiler);
-        TokenCalls tokens = new TokenCalls(gateway, compiler);
+        RefusedCalls refused = new RefusedCalls(gateway, documents);
+        TokenCalls tokens = new TokenCalls(gateway, documents);
         table = List.of(
                 new Endpoint(
                         POST,
@@ -117,7 +118,7 @@ public final class Endpoints {
                         Reach.QUERY,
                         List.of("progress"),
                         MAX_DOCUMENT_BYTES,
-                        new QueryCall(gateway, compiler)::post),
+                        new QueryCall(gateway, compilers.ofOthers())::post),
                 endpoint(POST, "/v1/streams/NAME/clock", new ClockCall(gateway)::post),
                 ofSender(PUT, own(SenderCalls::new, SenderCalls::put)),
                 ofSender(DELETE, own(SenderCalls::new, SenderCalls::delete)),
@@ -137,7 +138,7 @@ public final class Endpoints {
                 endpoint(
                                 GET,
                                 "/v1/record",
-                                own(node -> new RecordCall(node, compiler), RecordCall::get),
+                                own(node -> new RecordCall(node, documents), RecordCall::get),
                                 "from",
                                 "until")
                         .alsoFor(Reach.ANY),
@@ -147,7 +148,7 @@ public final class Endpoints {
                 endpoint(
                                 GET,
                                 "/v1/tasks/NAME/top",
-                                own(node -> new TopCall(node, compiler), TopCall::get),
+                                own(node -> new TopCall(node, documents), TopCall::get),
                                 "by",
                                 "order",
                                 "limit",
@@ -187,7 +188,7 @@ public final class Endpoints {
                         POST,
                         "/v1/upgrade/finalize",
                         _ -> gateway.finalizeUpgrade().thenApply(Reply::ok)),
-                endpoint(POST, "/v1/backup/NAME", new BackupCall(gateway, compiler)::post),
+                endpoint(POST, "/v1/backup/NAME", new BackupCall(gateway, documents)::post),
                 endpoint(POST, "/v1/nodes/NAME/drain", request -> control.drainNode(request, true)),
                 endpoint(DELETE, "/v1/nodes/NAME/drain", request -> control.drainNode(request, false)),
                 endpoint(DELETE, "/v1/nodes/NAME", control::removeNode, "dry_run"));

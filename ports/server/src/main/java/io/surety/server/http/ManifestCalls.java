@@ -25,20 +25,20 @@ import java.util.concurrent.Executor;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Applies and shows the manifest. */
-record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
+record ManifestCalls(Gateway gateway, Executor documents, Compilers compilers, Receivers receivers) {
     CompletableFuture<Reply> show(Request request) {
         return request.gateway()
                 .manifest()
                 .thenApplyAsync(
                         manifest -> new Reply.Whole(
                                 200, ManifestCompiler.render(manifest).getBytes(StandardCharsets.UTF_8)),
-                        compiler);
+                        documents);
     }
 
     CompletableFuture<Reply> apply(Request request) {
         boolean dryRun = request.parameters().flag("dry_run");
         boolean giveUp = request.parameters().flag("give_up");
-        return CompletableFuture.supplyAsync(request.body()::text, compiler)
+        return CompletableFuture.supplyAsync(request.body()::text, documents)
                 .thenCompose(text -> new Tickets(gateway)
                         .use(
                                 request,
@@ -47,7 +47,7 @@ record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
                                         .thenComposeAsync(
                                                 current ->
                                                         apply(request.caller(), text, current, dryRun, giveUp, ticket),
-                                                compiler)
+                                                compilers.ofManifest(request.caller()))
                                         .exceptionallyCompose(thrown -> firstReplyOr(thrown, request, ticket))));
     }
 
@@ -75,8 +75,8 @@ record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
                 .thenCompose(applied -> dryRun
                         ? gateway.status()
                                 .thenApplyAsync(
-                                        status -> Reply.ok(explained(applied, declared, current, status)), compiler)
-                        : CompletableFuture.supplyAsync(() -> Reply.ok(applied), compiler));
+                                        status -> Reply.ok(explained(applied, declared, current, status)), documents)
+                        : CompletableFuture.supplyAsync(() -> Reply.ok(applied), documents));
     }
 
     /** A plan tells of the tasks that it shares with, and of all that lies upstream, so a dry run has none. */
@@ -91,7 +91,7 @@ record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
                                                 .<ObjectNode>valueToTree(applied)
                                                 .put("dry_run", true)
                                         : applied),
-                        compiler);
+                        documents);
     }
 
     private static ObjectNode explained(Applied applied, Manifest declared, Manifest current, ClusterStatus status) {
