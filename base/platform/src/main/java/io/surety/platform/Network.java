@@ -32,6 +32,12 @@ public interface Network {
     /** Starts delivering messages, on the main loop. */
     void listen(Receiver receiver);
 
+    /**
+     * Says, while a message is being delivered, whether it is meant for this node. A connection that brings only others'
+     * messages is closed, so that its sender looks the address up again.
+     */
+    default void noteAddressee(boolean isThisNode) {}
+
     /** Asks to hear, on the main loop, of an address where nothing listens any more. A hint, which may never come. */
     default void onRefused(Consumer<String> listener) {}
 }

@@ -238,7 +238,10 @@ public final class Messenger {
         Kind kind = envelope.kind();
         if (kind == Kind.ASK_IDENTITY || kind == Kind.IDENTITY) {
             deliver(envelope, in);
-        } else if (!envelope.to().equals(self.id()) || envelope.from().equals(self.id())) {
+            return;
+        }
+        network.noteAddressee(envelope.to().equals(self.id()) && !isOfAnotherCluster(envelope));
+        if (!envelope.to().equals(self.id()) || envelope.from().equals(self.id())) {
             return;
         } else if (kind == Kind.ASK_PROMISE || kind == Kind.PROMISE) {
             deliver(envelope, in);
@@ -258,6 +261,10 @@ public final class Messenger {
                 admit(envelope, in);
             }
         }
+    }
+
+    private boolean isOfAnotherCluster(Envelope envelope) {
+        return identity != null && envelope.clusterId() != 0 && envelope.clusterId() != identity.clusterId();
     }
 
     private void deliver(Envelope envelope, ByteReader body) {

@@ -1,5 +1,6 @@
 package io.surety.cli;
 
+import java.security.Security;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
 import io.surety.api.Release;
@@ -97,7 +98,8 @@ final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         // A peer may come back under its name at a new address, which the JVM would not look up again for 30 s.
         System.getProperties().putIfAbsent("sun.net.inetaddr.ttl", "1");
-        System.getProperties().putIfAbsent("sun.net.inetaddr.negative.ttl", "1");
+        // The JDK's own java.security sets this one to 10 s, and outranks a system property.
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         InetAddress listenAddress = InetAddress.getByName(listenHost);
         requireSound(listenAddress);
         Thread preparing = Thread.ofPlatform().daemon().name("preparing").start(Node::prepare);

@@ -1,5 +1,6 @@
 package io.surety.platform.host;
 
+import java.util.Objects;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Peer messages over TCP. A node sends on connections that it opened, and receives on those that it accepted. */
 final class HostNetwork implements Network {
+    /** Messages for a node that has gone may share a connection with those for the one that has its address now. */
+    private static final long MISDIRECTED_MS = 1_000;
+
     private record Route(String address, Lane lane) {}
 
     private final EventLoop eventLoop;
@@ -24,6 +28,7 @@ final class HostNetwork implements Network {
     private final ChannelHandler closeOnFailure;
     private final Map<Route, PeerConnection> connections = new HashMap<>();
     private final Frames frames = new Frames();
+    private @Nullable Accepted delivering;
     private volatile Receiver receiver = (_, _) -> {};
     private volatile Consumer<String> refusedListener = unheard -> {};
 
@@ -48,7 +53,7 @@ final class HostNetwork implements Network {
                         if (tls != null) {
                             channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc(), slowCalls));
                         }
-                        channel.pipeline().addLast(frames.new Reader(HostNetwork.this::deliver), closeOnFailure);
+                        channel.pipeline().addLast(frames.new Reader(new Accepted(channel)), closeOnFailure);
                     }
                 })
                 .bind(address)
@@ -96,7 +101,39 @@ final class HostNetwork implements Network {
         this.receiver = receiver;
     }
 
-    private void deliver(byte[] bytes, int length) {
-        mainLoop.runNow(() -> receiver.accept(bytes, length));
+    @Override
+    public void noteAddressee(boolean isThisNode) {
+        Objects.requireNonNull(delivering).note(isThisNode);
+    }
+
+    /** A connection that a peer has opened. While a name gave an old address, it may have been meant for another node. */
+    private final class Accepted implements Receiver {
+        private final Channel channel;
+        private boolean wanted;
+        private boolean doubted;
+
+        Accepted(Channel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public void accept(byte[] bytes, int length) {
+            delivering = this;
+            mainLoop.runNow(() -> receiver.accept(bytes, length));
+        }
+
+        void note(boolean isForThisNode) {
+            wanted |= isForThisNode;
+            if (!wanted && !doubted) {
+                doubted = true;
+                mainLoop.schedule(MISDIRECTED_MS, this::closeUnlessWanted);
+            }
+        }
+
+        private void closeUnlessWanted() {
+            if (!wanted) {
+                var unused = channel.close();
+            }
+        }
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.surety.platform.Loop;
@@ -112,6 +113,36 @@ class HostPlatformTest {
             message = received.poll(10, MILLISECONDS);
         } while (message == null);
         assertThat(message).containsExactly(2);
+    }
+
+    @Test
+    void closesAConnectionThatBringsOnlyAnotherNodesMessages() throws IOException, InterruptedException {
+        receiver.network().listen((bytes, length) -> {
+            receiver.network().noteAddressee(bytes[0] == 1);
+            received.add(Arrays.copyOf(bytes, length));
+        });
+        try (Socket shared = new Socket(LOOPBACK, port);
+                Socket wrong = new Socket(LOOPBACK, port)) {
+            write(shared, 0, 1);
+            assertThat(List.of(received.take(), received.take())).hasSize(2);
+            write(wrong, 0);
+            assertThat(received.take()).containsExactly(0);
+            wrong.setSoTimeout(30_000);
+            assertThat(wrong.getInputStream().read()).isEqualTo(-1);
+
+            write(shared, 1);
+            assertThat(received.take()).containsExactly(1);
+        }
+    }
+
+    /** Messages of one byte each, in one packet. */
+    private static void write(Socket socket, int... messages) throws IOException {
+        ByteArrayOutputStream frames = new ByteArrayOutputStream();
+        for (int message : messages) {
+            ByteBuf frame = Frames.encode(UnpooledByteBufAllocator.DEFAULT, new byte[] {(byte) message}, 1);
+            frame.readBytes(frames, frame.readableBytes()).release();
+        }
+        frames.writeTo(socket.getOutputStream());
     }
 
     @Test
