@@ -3,6 +3,9 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.platform.sim.SimulatedDisk;
+import io.surety.api.FileSizes;
+import io.surety.storage.SegmentLimits;
 import io.surety.api.ClusterStatus;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
@@ -127,5 +130,23 @@ class BadDiskTest {
         return live.status().streams().getFirst().partitions().stream()
                 .map(ClusterStatus.PartitionStatus::leader)
                 .toList();
+    }
+
+    @Test
+    void expiredReadingsLeaveADiskThatHasLittleRoom() {
+        Homes homes = new Homes(new SimulatedCluster(1, 3, new FileSizes(20_000, 3_000, SegmentLimits.DEFAULT)));
+        homes.apply(", partitions: 1, remember: 5s", Homes.task("n", "SELECT COUNT(*) AS n FROM HOP GROUP BY window_end", ""));
+        SimulatedDisk disk = homes.cluster.machine(0).disk();
+        disk.fill(400 << 20);
+        homes.count = 2_000;
+        homes.keepSending();
+        homes.run(30);
+        homes.count = 1;
+        homes.run(10);
+        List<String> busy = disk.paths().stream().filter(path -> path.matches("feeds/blocks-.*slides")).toList();
+
+        homes.run(200);
+
+        assertThat(busy).isNotEmpty().doesNotContainAnyElementsOf(disk.paths());
     }
 }

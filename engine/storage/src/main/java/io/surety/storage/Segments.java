@@ -204,6 +204,16 @@ final class Segments {
         return startedForces;
     }
 
+    /** Ends the growing segments that have so many bytes up to a slide, so that they can be deleted once all is past. */
+    void endExpiring(long slide, int leastBytes) {
+        for (Segment segment : List.copyOf(growingByLastUse)) {
+            int expired = segment.index().countThrough(slide);
+            if (expired > 0 && segment.index().endPosition(expired - 1) >= leastBytes) {
+                seal(segment);
+            }
+        }
+    }
+
     /** Deletes the segments that end at or before a slide, and returns them. */
     List<Segment> dropThrough(long slide) {
         List<Segment> dropped = bySequence.values().stream()

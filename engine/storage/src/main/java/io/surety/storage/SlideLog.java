@@ -25,6 +25,9 @@ public final class SlideLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SlideLog.class);
     private static final int STEP_BYTES = 1 << 20;
 
+    /** Fewer are not worth a new file. */
+    private static final int EXPIRED_BYTES = 64 << 10;
+
     private final String directory;
     private final Segments segments;
     private final Loop loop;
@@ -228,6 +231,12 @@ public final class SlideLog implements AutoCloseable {
     /** Frees the files that hold only slides up to {@code slide}. */
     public void dropThrough(long slide) {
         coverage.remove(segments.dropThrough(slide));
+    }
+
+    /** The same, and adds no more to a file that has many such slides, which would keep them until it was full. */
+    public void dropSoonThrough(long slide) {
+        dropThrough(slide);
+        segments.endExpiring(slide, EXPIRED_BYTES);
     }
 
     /** Checks about {@code maxBytes} more of the files, round and round, so that damage is found while peers have a copy. */

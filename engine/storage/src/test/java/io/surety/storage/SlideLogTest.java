@@ -191,4 +191,16 @@ class SlideLogTest {
         Span span = new Span(0, 5, List.of(new Span.Item(6, new byte[1])));
         assertThatThrownBy(() -> log.append(span)).isInstanceOf(IllegalArgumentException.class);
     }
+
+    @Test
+    void aFileThatIsFarFromFullCanBeMadeToGoWithItsSlides() {
+        for (long slide = 0; slide < 200; slide++) {
+            log.append(values(slide, slide + 1, 100_000));
+            log.dropSoonThrough(slide - 5);
+            machine.runFor(100);
+            assertThat(log.diskBytes()).isLessThan(1_500_000);
+        }
+        forceAndReopen();
+        assertThat(log.read(194, 200, Integer.MAX_VALUE).items()).hasSize(6);
+    }
 }

@@ -1,5 +1,6 @@
 package io.surety.dataflow.feed;
 
+import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.DiskRation;
 import io.surety.mesh.Async;
 import io.surety.mesh.Waiters;
@@ -350,7 +351,12 @@ public final class Feed {
     void maintain(int leastScrubBytes) {
         Mark mark = store.mark(id);
         if (!deleted && mark != null) {
-            log().dropThrough(Math.clamp(owner.keepAfter(), mark.floor() - MAX_HOLD_SLIDES, mark.floor()));
+            long expired = Math.clamp(owner.keepAfter(), mark.floor() - MAX_HOLD_SLIDES, mark.floor());
+            if (store.disk().freeBytes() < DiskWatch.TIGHT_BYTES) {
+                log().dropSoonThrough(expired);
+            } else {
+                log().dropThrough(expired);
+            }
             long bytes = log().diskBytes();
             scrubDueBytes += Math.max(leastScrubBytes, bytes / VISITS_A_SCRUBBING);
             if (scrubDueBytes >= Math.min(bytes, SCRUB_BYTES)) {

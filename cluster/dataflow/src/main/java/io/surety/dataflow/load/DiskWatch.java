@@ -15,6 +15,9 @@ public final class DiskWatch {
     /** Logs come and go, so a disk that was low must have clearly more before the lead comes back to it. */
     public static final long RECOVERED_BYTES = RESERVE_BYTES + RESERVE_BYTES / 4;
 
+    /** With less, what has expired is deleted in smaller files, so that it never makes the disk low. */
+    public static final long TIGHT_BYTES = 4 * RESERVE_BYTES;
+
     private static final long TICK_MS = 500;
     /** Counted in ticks, so that a pause of the process is not taken for one of the disk. */
     private static final int TICKS_PER_PROBE = 20;
@@ -49,7 +52,7 @@ public final class DiskWatch {
         if (2 * group.lowDisks().size() > group.members().size()) {
             throw new SuretyException(
                     ErrorCode.OVERLOADED,
-                    "the disks of " + String.join(", ", group.lowDisks()) + " have under 256 MB free");
+                    "the disks of " + String.join(", ", group.lowDisks()) + " have under 256 MB free, or have yet to regain 320 MB");
         }
     }
 
