@@ -38,10 +38,10 @@ metadata:
 spec:
   serviceName: nodes
   replicas: 3
-  # They start together, and are still upgraded one at a time.
+  # They must start together, since none is ready alone.
   podManagementPolicy: Parallel
-  # Time for an upgraded node to warm up, and for its rows to be compared, before the next one stops.
-  minReadySeconds: 30
+  # Under that policy, Kubernetes' own rollout would stop a second pod while one is down. See docs/kubernetes.md.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: surety}
   template:
@@ -64,15 +64,13 @@ spec:
             - --id=$(POD_NAME)
             - --dir=/var/lib/surety/data
             - --port=7400
-            - --listen=$(POD_IP)
+            - --listen=0.0.0.0
             - --advertise=$(POD_NAME).nodes
             - --seeds=surety-0.nodes:7402,surety-1.nodes:7402,surety-2.nodes:7402
             - --secrets=/etc/surety
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            - name: POD_IP
-              valueFrom: {fieldRef: {fieldPath: status.podIP}}
           resources:
             limits: {cpu: "2", memory: 8Gi}
           startupProbe:

@@ -84,11 +84,21 @@ class KubernetesTest {
             assertThat(run(arguments("Job", ""))).contains("already form cluster", "Nothing was changed");
             awaitReady();
         }
+        swapAddresses("surety-1", "surety-2");
         assertThat(asAdmin("upgrade finalize")).contains("surety-2 runs", "The cluster is at level");
         pods.get("surety-0").destroyForcibly().waitFor();
 
         assertThat(asAdmin("read readings --from 1700000000 --until 1700000001"))
                 .contains("415");
+    }
+
+    /** Under the policy Parallel, Kubernetes' own rollout would stop a pod while another is down. */
+    @Test
+    void noPodIsStoppedByAChangeOfTheTemplateAndEachCanBeForwardedTo() throws IOException {
+        JsonNode spec = documentOf("StatefulSet").get("spec");
+
+        assertThat(spec.at("/updateStrategy/type").asString()).isEqualTo("OnDelete");
+        assertThat(spec.at("/template/spec/containers/0/args").toString()).contains("--listen=0.0.0.0");
     }
 
     private void makeSecrets() throws IOException, InterruptedException {
@@ -116,6 +126,26 @@ class KubernetesTest {
     private void startPod(String pod) throws IOException {
         addresses.put(pod, "127.0.57." + ++addressesUsed);
         publishNames();
+        startProcessOf(pod);
+    }
+
+    /** Their names go on giving the old addresses for a while, as a cache does. */
+    private void swapAddresses(String first, String second) throws IOException, InterruptedException {
+        for (String pod : List.of(first, second)) {
+            pods.get(pod).destroy();
+            pods.get(pod).waitFor();
+        }
+        addresses.put(first, addresses.put(second, addresses.get(first)));
+        startProcessOf(first);
+        startProcessOf(second);
+        awaitProbe(first, "livenessProbe");
+        awaitProbe(second, "livenessProbe");
+        Thread.sleep(3_000);
+        publishNames();
+        awaitReady();
+    }
+
+    private void startProcessOf(String pod) throws IOException {
         Process process = start(arguments("StatefulSet", pod))
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         dir.resolve(pod + ".log").toFile()))
@@ -144,7 +174,8 @@ class KubernetesTest {
         for (JsonNode written : spec.at("/containers/0/args")) {
             String argument = written.asString()
                     .replace("$(POD_NAME)", pod)
-                    .replace("$(POD_IP)", addresses.getOrDefault(pod, ""))
+                    // Pods share this machine's network, so each takes only its own address.
+                    .replace("0.0.0.0", addresses.getOrDefault(pod, ""))
                     .replace("7400", "" + PORT)
                     .replace("7402", "" + (PORT + 2));
             for (JsonNode mount : spec.at("/containers/0/volumeMounts")) {
@@ -231,4 +262,5 @@ class KubernetesTest {
         command.addAll(arguments);
         return new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true);
     }
+
 }
