@@ -61,10 +61,23 @@ class LauncherTest {
         assertThat(launcher.start().getInputStream()).hasContent("UTF-8");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"-Xshare:off", "-Xmx1g -XX:+UseSerialGC"})
+    void aCacheIsNotOfferedBesideOptionsWithWhichTheJvmWouldExit(String options) throws IOException {
+        Files.writeString(Path.of(launchNode().getFirst()), "");
+
+        assertThat(launchNode(options)).contains("node").noneMatch(argument -> argument.contains(".aot"));
+    }
+
     private List<String> launchNode() throws IOException {
+        return launchNode("");
+    }
+
+    private List<String> launchNode(String options) throws IOException {
         ProcessBuilder launcher =
                 new ProcessBuilder("bash", root.resolve("surety").toString(), "node");
         launcher.environment().put("JAVA_HOME", root.resolve("jdk").toString());
+        launcher.environment().put("SURETY_JAVA_OPTS", options);
         launcher.environment().put("CACHE_DIRECTORY", root.resolve("cache").toString());
         return new String(launcher.start().getInputStream().readAllBytes(), UTF_8)
                 .lines()
