@@ -3,7 +3,6 @@ package io.surety.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.server.http.Compilers;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
@@ -18,6 +17,7 @@ import io.surety.platform.HeapBudget;
 import io.surety.server.access.Access;
 import io.surety.server.access.Gatekeeper;
 import io.surety.server.binary.BinaryConnection;
+import io.surety.server.http.Compilers;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
 import io.surety.server.http.Parsers;
@@ -77,8 +77,14 @@ final class Ports {
     private final MeteredGateway gateway = new MeteredGateway(specimen.gateway, registry);
     private final Merger merger = new Merger(gateway, executor);
     private final MemoryBudget budget = new MemoryBudget(new HeapBudget(1 << 30), 64 << 20);
-    private final Endpoints endpoints =
-            new Endpoints(gateway, merger, registry, new Parsers(executor, executor), executor, new Compilers(executor, executor), Receivers.NONE);
+    private final Endpoints endpoints = new Endpoints(
+            gateway,
+            merger,
+            registry,
+            new Parsers(executor, executor),
+            executor,
+            new Compilers(executor, executor),
+            Receivers.NONE);
     private final Gatekeeper keeper = new Gatekeeper(Access.OPEN, gateway);
     private final HttpPort http =
             new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), keeper, budget);

@@ -3,12 +3,12 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.platform.sim.SimulatedDisk;
-import io.surety.api.FileSizes;
-import io.surety.storage.SegmentLimits;
 import io.surety.api.ClusterStatus;
+import io.surety.api.FileSizes;
+import io.surety.platform.sim.SimulatedDisk;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
+import io.surety.storage.SegmentLimits;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -135,7 +135,9 @@ class BadDiskTest {
     @Test
     void expiredReadingsLeaveADiskThatHasLittleRoom() {
         Homes homes = new Homes(new SimulatedCluster(1, 3, new FileSizes(20_000, 3_000, SegmentLimits.DEFAULT)));
-        homes.apply(", partitions: 1, remember: 5s", Homes.task("n", "SELECT COUNT(*) AS n FROM HOP GROUP BY window_end", ""));
+        homes.apply(
+                ", partitions: 1, remember: 5s",
+                Homes.task("n", "SELECT COUNT(*) AS n FROM HOP GROUP BY window_end", ""));
         SimulatedDisk disk = homes.cluster.machine(0).disk();
         disk.fill(400 << 20);
         homes.count = 2_000;
@@ -143,7 +145,9 @@ class BadDiskTest {
         homes.run(30);
         homes.count = 1;
         homes.run(10);
-        List<String> busy = disk.paths().stream().filter(path -> path.matches("feeds/blocks-.*slides")).toList();
+        List<String> busy = disk.paths().stream()
+                .filter(path -> path.matches("feeds/blocks-.*slides"))
+                .toList();
 
         homes.run(200);
 

@@ -17,6 +17,7 @@ import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,6 +64,41 @@ class SmallHeapTest {
         assertThat(results("medians", 1, seconds))
                 .hasSize(seconds)
                 .allMatch(result -> result.get("rows").size() == rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT meter, region, $ FROM %s GROUP BY window_end, meter, region",
+                "SELECT $ FROM %s GROUP BY window_end"
+            })
+    void aQueryThatOutgrowsTheHeapEndsWithAnErrorWhileEveryNodeServes(String sql) {
+        createMeters("retain: 1d");
+        for (int second = 0; second < 36; second++) {
+            advanceTo(second);
+            assertThat(send(second, 12_000, row -> row)).isEqualTo(12_000);
+        }
+        advanceTo(50);
+        live.run(5);
+        String medians = IntStream.rangeClosed(1, 16)
+                .mapToObj(factor -> "MEDIAN(load * " + factor + ")")
+                .collect(Collectors.joining(", "));
+        Gateway gateway = live.cluster.gateway(0);
+        var ticket = live.simulation.await(gateway.ticket());
+        var task = ManifestCompiler.compileQuery(
+                sql.formatted(HOUR).replace("$", medians), live.simulation.await(gateway.manifest()), ticket.id());
+        CompletableFuture<byte[]> line = live.simulation
+                .await(gateway.query(task, START + 36, START + 36, ticket))
+                .next();
+
+        for (int look = 0; look < 120 && !line.isDone(); look++) {
+            live.simulation.runFor(250);
+            assertThat(live.cluster.status(look % 3).reasons()).noneMatch(reason -> reason.contains("heap"));
+        }
+
+        assertThat(line).isCompletedExceptionally();
+        assertThat(line.exceptionNow()).hasMessageContaining("the query needs more heap");
+        assertThat(live.checkedLabels("outliers")).containsOnly("exact");
     }
 
     /** Its columns are computed after the LIMIT, so only the merge holds them. */

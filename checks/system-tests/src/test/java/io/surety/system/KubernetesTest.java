@@ -262,5 +262,4 @@ class KubernetesTest {
         command.addAll(arguments);
         return new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true);
     }
-
 }

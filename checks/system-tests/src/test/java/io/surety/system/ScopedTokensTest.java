@@ -5,7 +5,6 @@ import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.server.http.Compilers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.api.Gateway;
 import io.surety.cli.local.NodePorts;
@@ -20,6 +19,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.query.Json;
+import io.surety.server.http.Compilers;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.Parsers;
 import io.surety.server.request.Merger;

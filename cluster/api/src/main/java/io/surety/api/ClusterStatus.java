@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One node's view of the cluster.
  *
  * @param serving whether this node has caught up, so that another may be restarted
- * @param healthy whether clients should use it: it has caught up, but for any tasks that lack heap
+ * @param healthy whether clients should use it: it does not lag its peers, though tasks may lack heap or have a backlog
  * @param reasons why it has not caught up
  * @param survive how many nodes the cluster is set to survive the loss of
  * @param computing how many of a partition's replicas are to run its operators

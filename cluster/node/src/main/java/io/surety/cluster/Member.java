@@ -80,6 +80,7 @@ final class Member {
     private long standbyVersion = -1;
     private boolean sweptDisk;
     private boolean warm;
+    private boolean hasCaughtUp;
     private boolean leaving;
     private long settledAtMs;
 
@@ -202,8 +203,8 @@ final class Member {
     }
 
     CompletableFuture<ClusterStatus> status() {
-        Set<String> shortages = ConcurrentHashMap.newKeySet();
-        return StatusReport.of(services, address, formation.identity(), waitingFor(shortages::add), shortages);
+        Set<String> harmless = ConcurrentHashMap.newKeySet();
+        return StatusReport.of(services, address, formation.identity(), waitingFor(harmless::add), harmless);
     }
 
     /** A node that is loading its windows has no core to spare, so it leads, and is asked first, only afterwards. */
@@ -224,6 +225,7 @@ final class Member {
         Loop loop = services.links().platform().mainLoop();
         loop.when(waitingFor(_ -> {}), reasons -> {
             if (reasons.isEmpty() && wasWhole) {
+                hasCaughtUp = true;
                 services.partitionHeap().caughtUp();
                 loop.when(
                         services.feeds().secure(true), _ -> control().joining().caughtUp());
@@ -238,7 +240,7 @@ final class Member {
         return services.links().platform().clock().monotonicMs();
     }
 
-    private CompletableFuture<List<String>> waitingFor(Consumer<String> onShortage) {
+    private CompletableFuture<List<String>> waitingFor(Consumer<String> onHarmless) {
         Loop loop = services.links().platform().mainLoop();
         List<CompletableFuture<List<String>>> parts = new ArrayList<>();
         parts.add(CompletableFuture.completedFuture(
@@ -249,9 +251,9 @@ final class Member {
         if (replica != null && !services.control().map().control().inTransitAt(address.id())) {
             parts.add(ReplicaHealth.ask(loop, "the control group", replica.loop(), replica::waitingFor));
         }
-        parts.addAll(replicas.health().waitingFor(onShortage));
+        parts.addAll(replicas.health().waitingFor(hasCaughtUp, onHarmless));
         List<String> ofGathers = gathers.shortages();
-        ofGathers.forEach(onShortage);
+        ofGathers.forEach(onHarmless);
         parts.add(CompletableFuture.completedFuture(ofGathers));
         return Async.all(loop, parts)
                 .thenApply(all -> all.stream().flatMap(List::stream).distinct().toList());

@@ -47,8 +47,8 @@ class LargeQueryTest {
         JOINED_NAMES(size -> "WITH t AS (SELECT window_end, home, " + sum(11, "s") + " AS x FROM (" + HOMES
                 + ")), u AS (SELECT window_end, home, " + list(size, ",", n -> "x x" + n)
                 + " FROM t) SELECT u.home FROM u JOIN u v USING (window_end, home)"),
-        AGGREGATES(size -> "SELECT " + list(size, ",", n -> "MAX(load+" + n + ")") + " FROM " + WINDOW
-                + " GROUP BY window_end");
+        AGGREGATES(size ->
+                "SELECT " + list(size, ",", n -> "MAX(load+" + n + ")") + " FROM " + WINDOW + " GROUP BY window_end");
 
         @SuppressWarnings("ImmutableEnumChecker")
         final IntFunction<String> sql;
@@ -107,7 +107,8 @@ class LargeQueryTest {
 
     private static String nested(int depth, String form) {
         int at = form.indexOf('$');
-        return form.substring(0, at).repeat(depth) + "plug" + form.substring(at + 1).repeat(depth);
+        return form.substring(0, at).repeat(depth) + "plug"
+                + form.substring(at + 1).repeat(depth);
     }
 
     private static String sum(int depth, String name) {

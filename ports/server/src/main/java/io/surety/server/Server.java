@@ -1,7 +1,5 @@
 package io.surety.server;
 
-import io.surety.server.http.Compilers;
-import java.time.Duration;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -14,6 +12,7 @@ import io.surety.query.manifest.Replanner;
 import io.surety.server.access.Access;
 import io.surety.server.access.Gatekeeper;
 import io.surety.server.binary.BinaryConnection;
+import io.surety.server.http.Compilers;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
 import io.surety.server.http.Parsers;
@@ -29,6 +28,7 @@ import io.surety.server.webhook.Receivers;
 import io.surety.sql.PlanReview;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

@@ -3,7 +3,6 @@ package io.surety.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.server.http.Compilers;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -13,6 +12,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.platform.HeapBudget;
 import io.surety.server.access.Access;
 import io.surety.server.access.Gatekeeper;
+import io.surety.server.http.Compilers;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
 import io.surety.server.http.Parsers;

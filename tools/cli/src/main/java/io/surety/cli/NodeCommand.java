@@ -1,6 +1,5 @@
 package io.surety.cli;
 
-import java.security.Security;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
 import io.surety.api.Release;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

@@ -7,21 +7,31 @@ import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.edits.CatalogEdits;
 import io.surety.control.catalog.requests.Queries;
+import io.surety.dataflow.host.Lacks;
 import io.surety.mesh.Async;
 import io.surety.platform.Clock;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Admits one-off queries, and ends those that nobody reads. Leases are not committed: a new controller gives each query a
+ * Admits one-off queries, and ends those that nobody reads or that do not fit. Leases are not committed: a new controller gives each query a
  * whole one. Used on the control replica's loop.
  */
 final class QueryDesk {
+    /** Longer than a reply may go unread. */
+    private static final long STARVED_MEMORY_MS = 90_000;
+
     private final ControlReplica replica;
     private final Clock clock;
     private final Map<String, Long> heardAtMs = new HashMap<>();
+
+    /** When each query was ended for want of heap, for as long as its node may ask. */
+    private final Map<String, Long> starvedAtMs = new HashMap<>();
 
     QueryDesk(ControlReplica replica, Clock clock) {
         this.replica = replica;
@@ -43,6 +53,12 @@ final class QueryDesk {
     }
 
     CompletableFuture<Boolean> renew(String name) {
+        if (starvedAtMs.containsKey(name)) {
+            throw new SuretyException(
+                    ErrorCode.TOO_LARGE,
+                    "the query needs more heap than the running tasks leave; ask for fewer aggregates, groups or"
+                            + " seconds in a window, or give the nodes more memory");
+        }
         heardAtMs.computeIfPresent(name, (_, _) -> clock.monotonicMs());
         return CompletableFuture.completedFuture(true);
     }
@@ -59,9 +75,23 @@ final class QueryDesk {
         heardAtMs
                 .keySet()
                 .retainAll(draft.map().queries().stream().map(TaskEntry::name).toList());
+        starvedAtMs.values().removeIf(atMs -> nowMs - atMs > STARVED_MEMORY_MS);
+        for (TaskEntry query : draft.map().queries()) {
+            if (lacksHeap(query, survey)) {
+                starvedAtMs.put(query.name(), nowMs);
+            }
+        }
         CatalogEdits.closeQueries(
                 draft,
-                query ->
-                        diskIsLow || nowMs - heardAtMs.computeIfAbsent(query.name(), _ -> nowMs) > QueryCalls.LEASE_MS);
+                query -> diskIsLow
+                        || starvedAtMs.containsKey(query.name())
+                        || nowMs - heardAtMs.computeIfAbsent(query.name(), _ -> nowMs) > QueryCalls.LEASE_MS);
+    }
+
+    /** A task would wait for room, but somebody waits for a query. The name of each of its steps contains its own. */
+    private static boolean lacksHeap(TaskEntry query, Survey survey) {
+        return survey.lacks().values().stream()
+                .flatMap(List::stream)
+                .anyMatch(cause -> cause.startsWith(Lacks.HEAP) && cause.contains(query.name()));
     }
 }

@@ -1,7 +1,7 @@
 package io.surety.dataflow.feed;
 
-import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.DiskRation;
+import io.surety.dataflow.load.DiskWatch;
 import io.surety.mesh.Async;
 import io.surety.mesh.Waiters;
 import io.surety.platform.Loop;

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What work on this node waits for, in heap, disk or keys. The controller finds the tasks that it holds up. Any loop may call. */
 public final class Lacks {
+    /** Begins each cause that is a want of heap. */
+    public static final String HEAP = "heap: ";
+
     /** Replaced whole at each change, so that no loop waits for another. */
     private final AtomicReference<Map<Note, String>> causes = new AtomicReference<>(new LinkedHashMap<>());
 

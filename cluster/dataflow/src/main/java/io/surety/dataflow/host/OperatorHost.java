@@ -221,7 +221,7 @@ public final class OperatorHost<O extends Operator> {
 
     private void heapChanged() {
         String shortage = deleted || !site.isNeeded() ? null : shortage();
-        lack.set(shortage == null ? null : "heap: " + shortage);
+        lack.set(shortage == null ? null : Lacks.HEAP + shortage);
         dropIfStopped();
         wake();
     }

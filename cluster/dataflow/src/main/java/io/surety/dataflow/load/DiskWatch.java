@@ -52,7 +52,8 @@ public final class DiskWatch {
         if (2 * group.lowDisks().size() > group.members().size()) {
             throw new SuretyException(
                     ErrorCode.OVERLOADED,
-                    "the disks of " + String.join(", ", group.lowDisks()) + " have under 256 MB free, or have yet to regain 320 MB");
+                    "the disks of " + String.join(", ", group.lowDisks())
+                            + " have under 256 MB free, or have yet to regain 320 MB");
         }
     }
 

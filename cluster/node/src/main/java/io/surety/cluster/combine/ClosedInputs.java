@@ -65,6 +65,7 @@ public final class ClosedInputs {
             inputs = services.fanIn().tree().branchesOf(owners).stream()
                     .map(this::inputOf)
                     .toList();
+            inputs.stream().filter(input -> input.pending.through() <= slide).forEach(input -> input.pending = NOTHING);
         }
         return !owners.isEmpty();
     }
@@ -100,6 +101,14 @@ public final class ClosedInputs {
         inputs.stream()
                 .filter(input -> !input.pulling && input.pending.through() <= after)
                 .forEach(input -> pull(input, range));
+    }
+
+    /** Of the answers that it has yet to pass. */
+    public long heapBytes() {
+        return inputs.stream()
+                .flatMap(input -> input.pending.items().stream())
+                .mapToLong(item -> item.value().length)
+                .sum();
     }
 
     public void stop() {

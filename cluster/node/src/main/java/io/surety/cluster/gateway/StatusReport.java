@@ -62,13 +62,13 @@ public final class StatusReport {
                 diskFreeBytes);
     }
 
-    /** Called on the main loop. {@code shortages} are those of the local reasons that stop only some task. */
+    /** Called on the main loop. {@code harmless} has the local reasons that need not keep clients away. */
     public static CompletableFuture<ClusterStatus> of(
             NodeServices services,
             NodeAddress self,
             Identity identity,
             CompletableFuture<List<String>> localReasons,
-            Set<String> shortages) {
+            Set<String> harmless) {
         Links links = services.links();
         Loop loop = links.platform().mainLoop();
         CompletableFuture<Optional<ControlCalls.Report>> asked = services.control()
@@ -92,7 +92,7 @@ public final class StatusReport {
                     return new ClusterStatus(
                             self,
                             reasons.isEmpty(),
-                            shortages.containsAll(reasons),
+                            harmless.containsAll(reasons),
                             reasons.stream()
                                     .limit(MAX_REASONS)
                                     .map(reason -> withOwners(reason, state.map()))

@@ -10,6 +10,7 @@ import io.surety.dataflow.load.NodeLoad;
 import io.surety.dataflow.load.Weight;
 import io.surety.mesh.Async;
 import io.surety.platform.Loop;
+import io.surety.query.manifest.Upstream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Says how this node's replicas stand, and what they cost. Used on the main loop. */
 public final class ReplicaHealth {
     private static final long PATIENCE_MS = 1_000;
+    private static final String BUSY = " is waiting for a busy worker";
 
     private final NodeServices services;
     private final LoadMeter meter;
@@ -44,9 +46,10 @@ public final class ReplicaHealth {
     /**
      * Why each replica is not yet a full, current copy. Nothing relies on a copy that is moving in or out.
      *
-     * @param onShortage told, on any loop, of each reason that is a task's lack of heap
+     * @param settled whether this node has caught up since it started
+     * @param onHarmless told, on any loop, of each reason that need not keep clients away
      */
-    public List<CompletableFuture<List<String>>> waitingFor(Consumer<String> onShortage) {
+    public List<CompletableFuture<List<String>>> waitingFor(boolean settled, Consumer<String> onHarmless) {
         Loop main = services.links().platform().mainLoop();
         List<CompletableFuture<List<String>>> answers = new ArrayList<>();
         if (disk.state() == DiskWatch.State.HUNG) {
@@ -55,7 +58,15 @@ public final class ReplicaHealth {
         }
         hosted.forEach((name, host) -> {
             if (!inTransit.contains(name)) {
-                answers.add(ask(main, name, host.loop(), () -> troublesOf(host, onShortage)));
+                if (settled) {
+                    onHarmless.accept(name + BUSY);
+                }
+                answers.add(ask(main, name, host.loop(), () -> {
+                    List<String> troubles = troublesOf(host);
+                    List<String> own = troubles.isEmpty() ? troubles : host.lagsItsPeers(settled);
+                    troubles.stream().filter(reason -> !own.contains(reason)).forEach(onHarmless);
+                    return troubles;
+                }));
             }
         });
         return answers;
@@ -83,7 +94,7 @@ public final class ReplicaHealth {
                     main,
                     ask(main, name, host.loop(), () -> {
                         // A shortage is cured by moving data off a node, and not by moving it to one that is short too.
-                        List<String> reasons = moving ? troublesOf(host, _ -> {}) : host.waitingFor();
+                        List<String> reasons = moving ? troublesOf(host) : host.waitingFor();
                         operators.set(operatorsOf(host));
                         return reasons;
                     }),
@@ -115,13 +126,19 @@ public final class ReplicaHealth {
         if (host.isWarming()) {
             return NodeLoad.Operators.WARMING;
         }
-        return host.shortages().isEmpty() ? NodeLoad.Operators.RUNNING : NodeLoad.Operators.SHORT_OF_HEAP;
+        return shortagesOf(host).isEmpty() ? NodeLoad.Operators.RUNNING : NodeLoad.Operators.SHORT_OF_HEAP;
     }
 
-    private static List<String> troublesOf(Hosted host, Consumer<String> onShortage) {
-        List<String> shortages = host.shortages();
-        shortages.forEach(onShortage);
-        return Stream.concat(host.waitingFor().stream(), shortages.stream()).toList();
+    private static List<String> troublesOf(Hosted host) {
+        return Stream.concat(host.waitingFor().stream(), shortagesOf(host).stream())
+                .toList();
+    }
+
+    /** The controller ends a query that lacks heap, so that is nobody else's concern. */
+    private static List<String> shortagesOf(Hosted host) {
+        return host.shortages().stream()
+                .filter(shortage -> !Upstream.namesAQuery(shortage))
+                .toList();
     }
 
     private static boolean note(NodeLoad load, String part, NodeLoad.Replica replica) {
@@ -136,7 +153,7 @@ public final class ReplicaHealth {
                 Async.call(own, () -> CompletableFuture.completedFuture(reasons.get()));
         return Async.recover(main, Async.within(main, PATIENCE_MS, name, answer), _ -> {
             String why = own.sinceLastTaskMs() < PATIENCE_MS
-                    ? " is waiting for a busy worker"
+                    ? BUSY
                     : " is not responding; its disk may be stuck, or its machine short of CPU";
             return CompletableFuture.completedFuture(List.of(name + why));
         });

@@ -1,5 +1,6 @@
 package io.surety.cluster.partition;
 
+import io.surety.dataflow.host.Lacks;
 import io.surety.dataflow.load.DiskRation;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Room;
@@ -45,7 +46,7 @@ final class DerivedRoom {
                 ? node
                 : context.hostWithoutRoom(Room.bytesOf(context.stream().schema(), 0, rows));
         if (full != null) {
-            return "heap: the keys of " + context.stream().name() + " need more heap than " + full
+            return Lacks.HEAP + "the keys of " + context.stream().name() + " need more heap than " + full
                     + " has left for them; give the nodes more memory, add nodes, or delete a task";
         }
         if (!partition.hasIdsFor(entry)) {

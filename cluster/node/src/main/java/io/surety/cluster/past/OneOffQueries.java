@@ -120,15 +120,14 @@ public final class OneOffQueries {
                     loop,
                     Async.then(loop, control.reached(admission.version()), state -> subscribe(question, state))
                             .thenApply(reply::of),
-                    refusal -> {
-                        reply.close();
-                        throw QueryReply.explain(refusal);
-                    });
+                    reply::fail);
         });
     }
 
     private CompletableFuture<Subscription> subscribe(Queries.Question question, ControlState state) {
-        TaskEntry task = state.map().task(question.name()).orElseThrow(QueryReply::ended);
+        TaskEntry task = state.map()
+                .task(question.name())
+                .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the query has ended"));
         return subscribe.apply(
                 task,
                 new ResultQuery(

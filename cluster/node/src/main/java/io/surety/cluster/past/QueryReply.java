@@ -43,14 +43,26 @@ final class QueryReply implements Subscription {
         loop.schedule(RENEW_MS, this::renew);
     }
 
-    static SuretyException ended() {
+    private static SuretyException ended() {
         return SuretyException.unavailable(
                 "the cluster has ended the query, as it does when a disk is nearly full, its input is deleted,"
                         + " or its node is long out of reach");
     }
 
-    static SuretyException explain(SuretyException failure) {
-        return failure.code() == ErrorCode.NOT_FOUND ? ended() : failure;
+    /** Ends the query, and fails with the cause. If its task is gone, the controller may know why. */
+    <T> CompletableFuture<T> fail(SuretyException failure) {
+        var _ = free();
+        if (failure.code() != ErrorCode.NOT_FOUND) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        return Async.recover(
+                loop,
+                Async.map(loop, control.ask(QueryCalls.RENEW, name, RENEW_MS), _ -> {
+                    throw ended();
+                }),
+                refusal -> {
+                    throw refusal.code() == ErrorCode.TOO_LARGE ? refusal : ended();
+                });
     }
 
     Subscription of(Subscription results) {
@@ -66,10 +78,7 @@ final class QueryReply implements Subscription {
             }
             asking = true;
             return Async.recover(
-                    loop, Async.then(loop, Objects.requireNonNull(lines).next(), this::pass), failure -> {
-                        var _ = free();
-                        throw explain(failure);
-                    });
+                    loop, Async.then(loop, Objects.requireNonNull(lines).next(), this::pass), this::fail);
         });
     }
 

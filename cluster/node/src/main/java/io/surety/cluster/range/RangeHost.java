@@ -120,6 +120,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
             return;
         }
         readers = tasks;
+        collector.readBy(tasks);
         usersOfWindows.clear();
         for (TaskEntry task : tasks) {
             for (GlobalWindow window : GlobalWindow.over(counts.measure(), List.of(task))) {
@@ -229,7 +230,8 @@ public final class RangeHost implements Hosted, Feed.Owner {
     @Override
     public List<String> shortages() {
         return neededWindows()
-                .map(window -> window.host().shortage())
+                .flatMap(window -> Stream.of(window.host().shortage(), collector.shortage()))
+                .distinct()
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -244,6 +246,31 @@ public final class RangeHost implements Hosted, Feed.Owner {
                         neededWindows().map(WindowPart::waitingFor))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    @Override
+    public List<String> lagsItsPeers(boolean settled) {
+        if (settled || readers.stream().noneMatch(this::givesResults)) {
+            return List.of();
+        }
+        return Stream.concat(
+                        Stream.of(ring.waitingFor()),
+                        usersOfWindows.entrySet().stream()
+                                .filter(users -> users.getValue().stream().anyMatch(this::givesResults))
+                                .map(users -> Objects.requireNonNull(windows.get(users.getKey()))
+                                        .waitingFor()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private boolean givesResults(TaskEntry task) {
+        return !task.warmsUp()
+                && services.control()
+                        .state()
+                        .startedTask(task.id())
+                        .filter(started ->
+                                started.results().safe() > started.entry().start())
+                        .isPresent();
     }
 
     @Override

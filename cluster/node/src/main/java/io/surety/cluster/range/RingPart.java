@@ -8,6 +8,7 @@ import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.Standing;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.host.Inlet;
 import io.surety.dataflow.host.Job;
@@ -24,6 +25,7 @@ import io.surety.protocol.HashRange;
 import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class RingPart implements Site<CountsMerge> {
     private final EarlierCounts earlier;
     private final RecentSlides recent = new RecentSlides();
     private CountsEntry counts;
+    private String state = WORK;
     private CatchUpTurns.@Nullable Place place;
     private long askedTurnAfter = Long.MIN_VALUE;
     private long hadTurnAfter = Long.MIN_VALUE;
@@ -76,6 +79,20 @@ final class RingPart implements Site<CountsMerge> {
         return host.position();
     }
 
+    /** Takes the tasks that a shortage of heap would hold up. */
+    void readBy(List<TaskEntry> tasks) {
+        boolean onlyQueries = tasks.stream().allMatch(TaskEntry::oneOff);
+        state = tasks.stream()
+                .filter(task -> onlyQueries || !task.oneOff())
+                .map(TaskEntry::name)
+                .collect(Collectors.joining(", ", "the counts of ", ""));
+    }
+
+    @Nullable
+    String shortage() {
+        return host.shortage();
+    }
+
     RangeCalls.Collected lastCollected() {
         return lastCollected;
     }
@@ -103,7 +120,7 @@ final class RingPart implements Site<CountsMerge> {
             host.restartAt(held);
             ring.repair();
         }
-        host.update(WORK, counts.standing() == Standing.BACKFILL ? Integer.MIN_VALUE : Integer.MAX_VALUE);
+        host.update(state, counts.standing() == Standing.BACKFILL ? Integer.MIN_VALUE : Integer.MAX_VALUE);
         host.wake();
     }
 
@@ -187,7 +204,8 @@ final class RingPart implements Site<CountsMerge> {
 
         @Override
         public @Nullable Delivery past(long slide) {
-            if (slide >= counts.end() || !inputs.follow(slide) || !earlier.mayCountPast(slide)) {
+            // Even at the end it follows, which lets go of the last answers.
+            if (!inputs.follow(slide) || slide >= counts.end() || !earlier.mayCountPast(slide)) {
                 return null;
             }
             CountsEntry.Layout layout = counts.layoutAt(slide + 1).orElseThrow();
@@ -204,6 +222,11 @@ final class RingPart implements Site<CountsMerge> {
                     .forEach((at, branches) -> IntStream.range(0, branches.size())
                             .forEach(branch -> pieces.add(new Delivery.Piece(at, branch, branches.get(branch)))));
             return new Delivery(slide, through, pieces);
+        }
+
+        @Override
+        public long heapBytes() {
+            return inputs.heapBytes();
         }
 
         @Override

@@ -78,6 +78,7 @@ public final class Gathers {
     /** A line for each that is stopped for want of heap. */
     public List<String> shortages() {
         return gathers.values().stream()
+                .filter(known -> !known.task.oneOff())
                 .map(known -> known.host.shortage())
                 .filter(Objects::nonNull)
                 .toList();

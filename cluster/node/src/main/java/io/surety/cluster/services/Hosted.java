@@ -26,6 +26,15 @@ public interface Hosted {
     /** Why it is not yet a full, current copy. */
     List<String> waitingFor();
 
+    /**
+     * Those of its reasons that keep clients from its node. Work that every replica has before it is not among them.
+     *
+     * @param settled whether its node has caught up since it started, so that no operator is loading for that start
+     */
+    default List<String> lagsItsPeers(boolean settled) {
+        return waitingFor();
+    }
+
     /** Which of its operators are stopped for want of heap. Its data may be whole all the same. */
     default List<String> shortages() {
         return List.of();

@@ -1,8 +1,8 @@
 package io.surety.sql.bind;
 
 import io.surety.query.plan.Expression;
-import java.util.function.Supplier;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
