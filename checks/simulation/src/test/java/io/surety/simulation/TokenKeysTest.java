@@ -49,6 +49,8 @@ class TokenKeysTest {
         assertThat(billsSeenBy(issue("bill_*", "sites"))).containsExactly("sites");
         assertThat(billsSeenBy(issue(scope("*", "*").withKeyOf(List.of("water")))))
                 .containsExactly("water");
+        assertThat(scopeOf(issue(scope("", "*").withKeyOf(List.of("sites")))).ingest())
+                .containsExactly("sites");
         assertThat(scopeOf(issue("", "not_yet")).sends("not_yet")).isTrue();
     }
 

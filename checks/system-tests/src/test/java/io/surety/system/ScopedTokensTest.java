@@ -688,7 +688,7 @@ class ScopedTokensTest {
                         .start()
                         .inputReader(UTF_8)
                         .lines())
-                .anyMatch(line -> line.matches("customer +bill_\\*,meters,homes +meters +- +17 +-"))
+                .anyMatch(line -> line.matches("customer +bill_\\*,meters,homes +meters +- +17 +- +homes,meters"))
                 .noneMatch(line -> line.contains("leaver"));
         assertThat(dir.resolve("0.log")).content().contains("Issued token").doesNotContain(TOKENS.values());
     }

@@ -26,6 +26,17 @@ public record TokenScope(
         return new TokenScope(read, ingest, apply, key, streams);
     }
 
+    public boolean lacksKeyOf() {
+        return key != null && keyOf == null;
+    }
+
+    /** The same scope, with the streams that its key may be sent to in place of patterns. */
+    public TokenScope spelledOut() {
+        return keyOf == null
+                ? this
+                : new TokenScope(read, keyOf.stream().filter(this::sends).toList(), apply, key, keyOf);
+    }
+
     /** Whether a stream's key with its value is its own, if it has one. */
     public boolean hasKeyOf(String stream) {
         return keyOf == null || keyOf.contains(stream);

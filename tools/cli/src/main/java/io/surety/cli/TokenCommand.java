@@ -97,7 +97,7 @@ final class TokenCommand {
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            Table table = new Table("token", "read", "ingest", "apply", "key", "key of", "expires");
+            Table table = new Table("token", "read", "ingest", "apply", "key", "expires", "key of");
             for (JsonNode token :
                     Json.MAPPER.readTree(cluster.api().get(TOKENS)).path("tokens")) {
                 table.add(
@@ -106,11 +106,11 @@ final class TokenCommand {
                         joined(token.path("ingest")),
                         joined(token.path("apply")),
                         token.has("key") ? token.path("key").asString() : null,
-                        joined(token.path("key_of")),
                         token.has("expires_at")
                                 ? Instant.ofEpochSecond(
                                         token.path("expires_at").decimalValue().longValue())
-                                : null);
+                                : null,
+                        joined(token.path("key_of")));
             }
             System.out.print(table);
             return 0;

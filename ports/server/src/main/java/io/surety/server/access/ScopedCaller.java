@@ -30,8 +30,11 @@ record ScopedCaller(Gatekeeper keeper, MeteredGateway node, IssuedToken token) i
     private static final Pattern NO_SUCH_INPUT =
             Pattern.compile("Object '.*' not found|there is no stream, table or task called");
 
+    /** A key can be given its streams while a connection is open. */
     TokenScope scope() {
-        return token.scope();
+        TokenScope admitted = token.scope();
+        IssuedToken present = admitted.lacksKeyOf() ? keeper.find(known(), token.hash()) : null;
+        return present == null ? admitted : present.scope();
     }
 
     Tokens.Known known() {

@@ -33,10 +33,11 @@ public final class TokenEdits {
             }
             Long expiresMs = order.lifeMs() == null ? null : draft.clusterTimeMs() + order.lifeMs();
             TokenScope scope = order.scope();
-            if (lacksKeyOf(scope) && draft.map().level() >= Release.SECOND_LEVEL) {
+            if (scope.lacksKeyOf() && draft.map().level() >= Release.SECOND_LEVEL) {
                 scope = scope.withKeyOf(new KeyStreams(draft.map()).ofNew(scope));
             }
-            tokens.add(new IssuedToken(order.name(), order.hash(), scope, draft.version(), expiresMs));
+            // Tokens with equal lists and keys share their MQTT sessions.
+            tokens.add(new IssuedToken(order.name(), order.hash(), scope.spelledOut(), draft.version(), expiresMs));
             if (tokens.size() > MAX_TOKENS
                     || tokens.stream()
                                     .mapToLong(token -> charsOf(token.scope()))
@@ -69,12 +70,12 @@ public final class TokenEdits {
 
     /** Fixes the streams of every key that was issued at level 1. */
     public static void bindKeys(Draft draft) {
-        if (draft.map().tokens().stream().noneMatch(token -> lacksKeyOf(token.scope()))) {
+        if (draft.map().tokens().stream().noneMatch(token -> token.scope().lacksKeyOf())) {
             return;
         }
         KeyStreams streams = new KeyStreams(draft.map());
         List<IssuedToken> tokens = liveIn(draft);
-        tokens.replaceAll(token -> lacksKeyOf(token.scope())
+        tokens.replaceAll(token -> token.scope().lacksKeyOf()
                 ? token.withScope(token.scope().withKeyOf(streams.ofStored(token.scope(), createdAfter(draft, token))))
                 : token);
         draft.putTokens(List.copyOf(tokens));
@@ -87,10 +88,6 @@ public final class TokenEdits {
                         ? "the upgrade"
                         : "the upgrade. " + inDoubt + " were in doubt and have none: see `surety token list`, and"
                                 + " issue them again with --key-of");
-    }
-
-    private static boolean lacksKeyOf(TokenScope scope) {
-        return scope.key() != null && scope.keyOf() == null;
     }
 
     /** As far as the receipts still tell. */
