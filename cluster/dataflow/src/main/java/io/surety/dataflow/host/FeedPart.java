@@ -43,6 +43,7 @@ public final class FeedPart
     private long startedAt;
     private long lastSafe = Long.MIN_VALUE;
     private boolean caughtUp;
+    private boolean drewLevel;
     private boolean restoring;
     private boolean metHole;
     private boolean deleted;
@@ -158,6 +159,19 @@ public final class FeedPart
             return null;
         }
         return caughtUp ? feed.waitingFor() : "loading the window of " + name + " at " + feed.id();
+    }
+
+    /** Whether it is outvoted or disputed, which no wait mends. */
+    public boolean isInDispute() {
+        return outvoted != null || disputed != null;
+    }
+
+    /** Whether it has been as far as its peers, whatever is still before them all. */
+    public boolean hasDrawnLevel() {
+        Mark mark = node.directory().mark(feed.id());
+        // A restart begins at the safe mark, with its window yet to load.
+        drewLevel |= mark != null && (mark.safe() <= job.first() || (!isLoading() && !peersAreAhead()));
+        return drewLevel;
     }
 
     /** Whether it has stopped copying, and could not yet stand in for its peers. Its node serves meanwhile. */
@@ -293,6 +307,7 @@ public final class FeedPart
         caughtUp = caughtUp
                 || (slides.through() >= partition.closedThrough()
                         && !host.edges().orElseThrow().allReachPast(slides.through()));
+        drewLevel = drewLevel || hasDrawnLevel();
         feed.append(slides);
         examine(slides, true);
         Milestone.ROWS_MADE.passed(node.links(), feed.id(), slides.through());

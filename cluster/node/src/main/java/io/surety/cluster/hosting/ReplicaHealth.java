@@ -65,7 +65,8 @@ public final class ReplicaHealth {
                     List<String> troubles = troublesOf(host);
                     List<String> own = troubles.isEmpty() ? troubles : host.lagsItsPeers(settled);
                     troubles.stream().filter(reason -> !own.contains(reason)).forEach(onHarmless);
-                    return troubles;
+                    // A group's status changes on another loop, so its words may differ between the two.
+                    return Stream.concat(troubles.stream(), own.stream()).toList();
                 }));
             }
         });

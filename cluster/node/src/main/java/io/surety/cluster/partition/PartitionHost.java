@@ -406,6 +406,16 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
 
     @Override
     public List<String> waitingFor() {
+        return waitingFor(true, operators.waitingFor());
+    }
+
+    /** A derived stream is tasks' work, and no client sends to it. */
+    @Override
+    public List<String> lagsItsPeers(boolean settled) {
+        return waitingFor(!settled || !context.stream().derived(), operators.lagsItsPeers(settled));
+    }
+
+    private List<String> waitingFor(boolean withItsData, Stream<@Nullable String> ofOperators) {
         String group = context.stream()
                 .partition(index)
                 .map(entry -> entry.placement()
@@ -413,11 +423,12 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
                 .orElse(null);
         return Stream.concat(
                         Stream.of(
-                                group == null ? null : groupName + ": " + group,
-                                loss(),
-                                blocks.waitingFor(),
-                                partition.waitingFor()),
-                        operators.waitingFor())
+                                        group == null ? null : groupName + ": " + group,
+                                        loss(),
+                                        blocks.waitingFor(),
+                                        partition.waitingFor())
+                                .filter(_ -> withItsData),
+                        ofOperators)
                 .filter(Objects::nonNull)
                 .toList();
     }

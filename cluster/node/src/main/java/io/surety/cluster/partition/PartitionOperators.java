@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class PartitionOperators {
     private Set<Long> backfilling = Set.of();
 
     private Set<Long> queries = Set.of();
+    private Set<Long> warming = Set.of();
     private boolean ticking;
     private int removals;
 
@@ -101,6 +103,7 @@ final class PartitionOperators {
                                 .filter(vertex -> vertex.priority() == Integer.MIN_VALUE)
                                 .map(VertexEntry::id))
                 .collect(Collectors.toSet());
+        warming = wanted.stream().filter(TaskEntry::warmsUp).map(TaskEntry::id).collect(Collectors.toSet());
         queries = Stream.concat(
                         wanted.stream().filter(TaskEntry::oneOff).map(TaskEntry::id),
                         map.verticesBeside(streamId).stream()
@@ -128,9 +131,24 @@ final class PartitionOperators {
     }
 
     Stream<@Nullable String> waitingFor() {
+        return waitingFor(_ -> true);
+    }
+
+    Stream<@Nullable String> lagsItsPeers(boolean settled) {
+        return waitingFor(part -> part.isInDispute()
+                || !(settled
+                        || part.hasDrawnLevel()
+                        || warming.contains(part.feed().id().owner())));
+    }
+
+    private Stream<@Nullable String> waitingFor(Predicate<FeedPart> counts) {
         return Stream.concat(
-                vertices.values().stream().map(vertex -> waitingFor(vertex.part(), vertex.waitingFor())),
-                tasks.values().stream().map(task -> waitingFor(task.part(), task.waitingFor())));
+                vertices.values().stream()
+                        .filter(vertex -> counts.test(vertex.part()))
+                        .map(vertex -> waitingFor(vertex.part(), vertex.waitingFor())),
+                tasks.values().stream()
+                        .filter(task -> counts.test(task.part()))
+                        .map(task -> waitingFor(task.part(), task.waitingFor())));
     }
 
     /** A backfill need only have its copy of what is made, and a query not even that. */

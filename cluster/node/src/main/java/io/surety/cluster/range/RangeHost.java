@@ -250,21 +250,22 @@ public final class RangeHost implements Hosted, Feed.Owner {
 
     @Override
     public List<String> lagsItsPeers(boolean settled) {
-        if (settled || readers.stream().noneMatch(this::givesResults)) {
+        if (settled || readers.stream().noneMatch(this::givesLiveResults)) {
             return List.of();
         }
         return Stream.concat(
                         Stream.of(ring.waitingFor()),
                         usersOfWindows.entrySet().stream()
-                                .filter(users -> users.getValue().stream().anyMatch(this::givesResults))
+                                .filter(users -> users.getValue().stream().anyMatch(this::givesLiveResults))
                                 .map(users -> Objects.requireNonNull(windows.get(users.getKey()))
                                         .waitingFor()))
                 .filter(Objects::nonNull)
                 .toList();
     }
 
-    private boolean givesResults(TaskEntry task) {
+    private boolean givesLiveResults(TaskEntry task) {
         return !task.warmsUp()
+                && !task.backfills()
                 && services.control()
                         .state()
                         .startedTask(task.id())
