@@ -214,6 +214,35 @@ class DoubtsTest {
                 .containsOnly(List.of("stop readings"));
     }
 
+    /** No leader holds these seconds at all, since they come due long after its return. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4, 9})
+    void andThoseOfASparseStreamWithALongLateness(int everySeconds) {
+        grid.declare("ahead: 2s");
+        grid.apply("streams: {readings: {columns: {ts: TIMESTAMP, home: BIGINT, plug: BIGINT, a: BIGINT},"
+                + " key: [home, plug], time: ts, lateness: 30s, ahead: 2s, outage: {below: 0.95, lateness: 15m}}}");
+        grid.apply(
+                "tasks: {each: {sql: \"SELECT SUM(a) AS a FROM TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND)"
+                        + " GROUP BY window_end\", contract: {ceiling: 32s}}}");
+        runSending(20, everySeconds);
+        long stopped = now();
+        grid.stopAll(8, Return.SAME_DISKS);
+        runSending(55, everySeconds);
+
+        assertThat(grid.results("each", stopped + 2, stopped + 8))
+                .map(Results::doubtsOf)
+                .containsOnly(List.of("stop readings"));
+    }
+
+    private void runSending(int seconds, int everySeconds) {
+        for (int second = 0; second < seconds; second++) {
+            if (everySeconds > 0 && second % everySeconds == everySeconds - 1) {
+                grid.sendAt(grid.simulation.nowMs());
+            }
+            grid.run(1);
+        }
+    }
+
     @Test
     void aDeclaredReturnLeavesTablesInDoubt() {
         start();

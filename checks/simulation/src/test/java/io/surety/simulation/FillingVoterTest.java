@@ -117,6 +117,31 @@ class FillingVoterTest {
         finish(1);
     }
 
+    /** The node whose vote it took is still listed as a replica, and holds none of the newest readings. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void whatIsLostWithItAndTheLeaderHasAGap(int secondsUntilItReturns) {
+        seatOne(3, 7, Redundancy.ONE);
+        int leader = cluster.indexOf(partition().leader());
+        int behind = whole.get(1 - whole.indexOf(leader));
+        live.simulation.network().cut(addressOf(leader), addressOf(behind));
+        live.run(2);
+        long second = live.simulation.nowMs() / 1000;
+        live.silent = true;
+        List.of(leader, fresh).forEach(this::stop);
+        live.simulation.runFor(5_000);
+        assertThat(live.simulation.await(cluster.gateway(live.contact).removeNodes(List.of(cluster.id(leader)), false)))
+                .anyMatch(loss -> loss.contains("partition 0") && loss.contains(cluster.id(fresh)));
+        live.simulation.runFor(secondsUntilItReturns * 1000L);
+        cluster.machine(fresh).disk().wipe();
+        cluster.restart(fresh);
+        letHistoryThrough();
+        live.run(40);
+
+        assertThat(live.results("t", second, second).getFirst().get("quality").propertyNames())
+                .contains("gap");
+    }
+
     @Test
     void aBackupThatBeginsMeanwhileIsWhole() {
         seatOne(7, 7, Redundancy.ONE);

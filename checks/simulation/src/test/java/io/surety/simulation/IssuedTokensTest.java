@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.Gateway;
 import io.surety.api.IssuedToken;
+import io.surety.api.Redundancy;
 import io.surety.api.Ticket;
 import io.surety.api.TokenScope;
 import io.surety.api.Tokens;
@@ -14,9 +15,12 @@ import io.surety.platform.sim.Simulation;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.sql.ManifestCompiler;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -109,6 +113,27 @@ class IssuedTokensTest {
         cluster.awaitServing();
 
         assertThat(namesAt(2)).hasSize(wentBack ? 0 : 1);
+    }
+
+    /** Of five, the first four need not compare their directories with the last. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+    void oneBrokenSealIsEnoughInAnyOrderOfStart(int seed) {
+        SimulatedCluster five = new SimulatedCluster(seed, 5, Redundancy.TWO);
+        issue(five, 0, "a");
+        List<Integer> order = new ArrayList<>(List.of(0, 1, 2, 3, 4));
+        Collections.shuffle(order, new Random(seed));
+        order.forEach(node -> five.machine(node).kill());
+        five.machine(order.get(Math.min(seed, 4))).disk().breakSeal();
+        for (int node : order) {
+            five.restart(node);
+            five.simulation().runFor(five.simulation().random().nextInt(3_000));
+        }
+        five.awaitServing();
+        five.simulation().runFor(2_000);
+
+        assertThat(Objects.requireNonNull(five.gateway(0).tokens().known()).issued())
+                .isEmpty();
     }
 
     @Test

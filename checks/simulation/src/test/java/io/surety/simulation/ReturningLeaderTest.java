@@ -7,7 +7,6 @@ import io.surety.api.FileSizes;
 import io.surety.protocol.StreamRoute;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition's leader is away for minutes, and the network keeps its history from it when it returns. */
 class ReturningLeaderTest {
@@ -21,7 +20,6 @@ class ReturningLeaderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a node is cold only after its start", withExceptions = AssertionError.class)
     void andIfItWasCutOff() {
         requireVerdictsAfter(
                 node -> live.simulation

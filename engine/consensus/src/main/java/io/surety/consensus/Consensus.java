@@ -1,6 +1,7 @@
 package io.surety.consensus;
 
 import io.surety.consensus.model.Members;
+import io.surety.consensus.model.Message;
 import io.surety.consensus.model.Position;
 import io.surety.consensus.raft.Pages;
 import io.surety.consensus.replica.CommitTimes;
@@ -56,6 +57,8 @@ public final class Consensus {
     private long ticks;
     private Set<String> lost = Set.of();
     private Predicate<String> isRunning = _ -> false;
+    private Predicate<String> isAcquainted = _ -> true;
+    private boolean allAreOpen;
     private boolean mayLead = true;
     private boolean warm = true;
     private boolean diskLow;
@@ -128,7 +131,8 @@ public final class Consensus {
         watch.heard(from, envelope);
         for (Mail.Letter letter : envelope.letters()) {
             Replica<?> replica = replicas.get(letter.group());
-            if (replica != null && !replica.isDeleted()) {
+            boolean early = letter.message() instanceof Message.ProbeAnswer && !isAcquainted.test(from);
+            if (replica != null && !replica.isDeleted() && !early) {
                 replica.receive(from, letter.message());
             }
         }
@@ -145,8 +149,9 @@ public final class Consensus {
         return replica;
     }
 
-    /** Deletes what is stored for groups that are not open. */
+    /** Says that all of this node's groups are open, and deletes what is stored for any others. */
     public void deleteUnopened() {
+        allAreOpen = true;
         unopened.keySet().forEach(host::deleteStored);
         unopened.clear();
     }
@@ -154,6 +159,11 @@ public final class Consensus {
     /** Nodes that the operator has declared lost for good. A restarted replica no longer waits for their word. */
     public void setLost(Set<String> nodes) {
         lost = Set.copyOf(nodes);
+    }
+
+    /** A starting replica takes no node's word of its log until that node passes this test. */
+    public void setAcquainted(Predicate<String> test) {
+        isAcquainted = test;
     }
 
     /** Only the advice in a replica's status depends on this. */
@@ -253,6 +263,9 @@ public final class Consensus {
 
     private void tick() {
         replicas.values().removeIf(Replica::closeIfDeleted);
+        if (allAreOpen && host.log().hasHoles() && replicas.values().stream().noneMatch(Replica::doubtsItsDisk)) {
+            host.log().refilled();
+        }
         watch.setPace();
         watch.tick();
         List.copyOf(replicas.values()).forEach(Replica::tick);

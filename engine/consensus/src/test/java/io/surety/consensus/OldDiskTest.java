@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.platform.sim.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OldDiskTest {
+    private static final int WRITE_UNIT_BYTES = 32;
+
     private final TestCluster cluster = new TestCluster(1);
     private String leader;
     private String forgetful;
@@ -134,6 +138,84 @@ class OldDiskTest {
             cluster.awaitCurrent(FOUNDERS);
         }
         cluster.assertConverges(FOUNDERS);
+    }
+
+    /** In the first frame, the stamp is lost too. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 20})
+    void twoDamagedLogsDoNotElectAStaleThird(int frame) {
+        foundWithOneSegment();
+        cluster.sim.network().isolate("c");
+        cluster.awaitProgress();
+        cluster.run(1000);
+        List.of("a", "b").forEach(id -> cluster.machine(id).kill());
+        SimulatedDisk.Copy real = cluster.machine("b").disk().copy();
+        List.of("a", "b").forEach(id -> damage(cluster.machine(id).disk(), frame));
+        cluster.sim.network().healAll();
+        for (int start = 0; start < 2; start++) {
+            List.of("a", "b").forEach(this::restart);
+            cluster.run(5000);
+            assertThat(cluster.findLeader()).isEmpty();
+        }
+        assertThat(cluster.node("a").group().status().waitingFor()).contains("log of a is damaged, and that of b");
+
+        cluster.machine("b").kill();
+        cluster.machine("b").disk().restore(real);
+        restart("b");
+        cluster.assertConverges(FOUNDERS);
+    }
+
+    @Test
+    void damageThatHasBeenRefilledStopsNoLaterStartAndItsFileIsKept() {
+        foundWithOneSegment();
+        for (String id : FOUNDERS) {
+            cluster.run(1000);
+            cluster.machine(id).kill();
+            damage(cluster.machine(id).disk(), 5);
+            restart(id);
+            cluster.awaitCurrent(FOUNDERS);
+        }
+        cluster.run(500);
+        FOUNDERS.forEach(id -> cluster.machine(id).powerLoss());
+        cluster.snapshotAfterBytes = 16 << 10;
+        FOUNDERS.forEach(this::restart);
+        cluster.run(5000);
+
+        cluster.assertConverges(FOUNDERS);
+        assertThat(cluster.machine("a").disk().paths()).contains("raft/damaged/000000000001");
+    }
+
+    @Test
+    void aLoneReplicaRefusesALogThatIsDamagedInItsLastSegment() {
+        TestCluster lone = new TestCluster(1, List.of("a"));
+        lone.segmentBytes = lone.snapshotAfterBytes = 16 << 20;
+        lone.found().run(1000);
+        lone.machine("a").kill();
+        damage(lone.machine("a").disk(), 5);
+
+        assertThatThrownBy(() -> lone.start("a", false)).hasMessageContaining("only copy");
+    }
+
+    private void foundWithOneSegment() {
+        cluster.segmentBytes = cluster.snapshotAfterBytes = 16 << 20;
+        cluster.found();
+    }
+
+    private static void damage(SimulatedDisk disk, int frame) {
+        String path = "raft/log/000000000001";
+        ByteBuffer bytes = ByteBuffer.wrap(disk.content(path)).order(ByteOrder.LITTLE_ENDIAN);
+        int at = 0;
+        for (int passed = 0; passed < frame; passed++) {
+            at += Math.ceilDiv(8 + bytes.getInt(at + 4), WRITE_UNIT_BYTES) * WRITE_UNIT_BYTES;
+        }
+        disk.flipByte(path, at + 12);
+    }
+
+    private void restart(String id) {
+        if (cluster.machine(id).isUp()) {
+            cluster.machine(id).kill();
+        }
+        cluster.start(id, false);
     }
 
     @Test

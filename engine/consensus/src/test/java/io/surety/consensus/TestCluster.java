@@ -147,7 +147,9 @@ final class TestCluster {
         long generation = ++starts;
         consensus.setGenerations(() -> generation, (_, _) -> {});
         consensus.setLost(lost);
-        return open(id, platform, consensus, brandNew);
+        Node node = open(id, platform, consensus, brandNew);
+        consensus.deleteUnopened();
+        return node;
     }
 
     /** Stops a node as its supervisor would, unless another fault gets there first. */

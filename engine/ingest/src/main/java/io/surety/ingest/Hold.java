@@ -28,7 +28,7 @@ public record Hold(
         LACKING,
         /** It closes once senders have had their {@code lateness}. */
         SETTLING,
-        /** It lies in a stop, and its senders have passed it without filling it. It closes once the stop's doubt is final. */
+        /** It lies in a stop, and nothing has filled it or is awaited. It closes once the stop's doubt is final. */
         UNFILLED
     }
 }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gaps each stream's oldest first. Once one is listed, only its doubt can change.
  * @param waived by stream id, the slide that was due at the last removal. What no disk has up to there is given up.
- * @param recovering the groups that have lost a replica to a removal, and whose logs may have yet to be copied
+ * @param recovering the groups that have lost a replica to a removal, and whose logs may have yet to be copied.
+ *     Each is listed once for every replica that it has lost.
  * @param doubts each subject's oldest first
  */
 public record Backups(

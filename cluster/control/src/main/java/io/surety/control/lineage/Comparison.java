@@ -59,6 +59,9 @@ final class Comparison {
     /** This node's own too. */
     private final Map<String, Word> words = new TreeMap<>();
 
+    /** The nodes that have ever answered. */
+    private final Set<String> compared = new HashSet<>();
+
     private Runnable onPassed = () -> {};
     private boolean passed;
     private volatile boolean returnIsDeclared;
@@ -72,6 +75,7 @@ final class Comparison {
         this.control = control;
         this.sealWasBroken = Seal.isBroken(links.platform().disk());
         this.returnIsDeclared = sealWasBroken;
+        links.consensus().setAcquainted(node -> !awaitsSealOf(node));
         links.rpc().serve(COMPARE, asker -> CompletableFuture.completedFuture(wordFor(asker)));
     }
 
@@ -120,13 +124,28 @@ final class Comparison {
 
     private void round() {
         decide();
-        if (passed || control.joined()) {
+        if (control.joined() || (passed && others().stream().noneMatch(this::awaitsSealOf))) {
             return;
         }
         if (isController()) {
-            others().stream().filter(asking::add).forEach(this::ask);
+            others().stream()
+                    .filter(node -> !passed || awaitsSealOf(node))
+                    .filter(asking::add)
+                    .forEach(this::ask);
         }
-        loop.schedule(conflict() == null ? ASK_PERIOD_MS : ASK_AGAIN_MS, this::round);
+        loop.schedule(passed || conflict() == null ? ASK_PERIOD_MS : ASK_AGAIN_MS, this::round);
+    }
+
+    /**
+     * After a stop of all, a replica needs every other voter's word of its log before it can lead. It takes none from a node
+     * that it has not compared with. So the controller knows of every broken seal before it commits anything.
+     */
+    private boolean awaitsSealOf(String node) {
+        return allHaveStarted
+                && !control.joined()
+                && !compared.contains(node)
+                && isController()
+                && others().contains(node);
     }
 
     private void ask(String node) {
@@ -136,6 +155,7 @@ final class Comparison {
                 word -> {
                     asking.remove(node);
                     words.put(node, word);
+                    compared.add(node);
                     if (word.sealBroken) {
                         returnIsDeclared = true;
                     }

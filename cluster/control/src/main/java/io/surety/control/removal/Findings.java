@@ -96,7 +96,9 @@ public record Findings(
             if (part.started() && part.group() != null) {
                 lossOf(part.title(), part.group(), part.placement()).ifPresent(givesUp::add);
                 List<String> voters = votersOf(part.group(), part.placement());
-                if (isTouched(voters) && 2 * withoutLogs(voters, part.group()).size() > voters.size()) {
+                int lost = withoutLogs(voters, part.group()).size();
+                // Two of four are enough: a swap may have ended since the furthest log, and left them a majority.
+                if (isTouched(voters) && lost > 1 && 2 * lost >= voters.size()) {
                     losing.add(part.group());
                 }
             }

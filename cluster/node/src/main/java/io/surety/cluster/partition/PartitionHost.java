@@ -70,6 +70,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
     private final PartitionOperators operators;
     private volatile Weight weight = Weight.NONE;
     private boolean computes;
+    private boolean filling;
+    private boolean fitToLead = true;
     private boolean hasCaughtUp;
     private boolean deleted;
 
@@ -203,7 +205,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
                         placement.voters(),
                         placement.learners(),
                         placement.replicas().getFirst());
-        partition.group().setFitToLead(!placement.filling().contains(self));
+        filling = placement.filling().contains(self);
+        reviewFitness();
         blocks.setGrowing(
                 placement.replicas().contains(self) && placement.voters().contains(self));
         computes = placement.computes(self);
@@ -213,6 +216,15 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         }
         arrival.update(entry);
         operators.update(state.map(), stream.id(), entry);
+    }
+
+    /** A leader judges late readings by its history, so without that it would keep their batches waiting. */
+    private void reviewFitness() {
+        boolean fit = !filling && blocks.waitingFor() == null;
+        if (fit != fitToLead) {
+            fitToLead = fit;
+            partition.group().setFitToLead(fit);
+        }
     }
 
     public CompletableFuture<Span> counts(PartitionCalls.CountsRequest request) {
@@ -306,6 +318,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         Milestone.CLOSED.passed(services.links(), blocks.id(), partition.closedThrough());
         awaited().closedThrough(partition.closedThrough());
         blocks.grown();
+        reviewFitness();
         if (computes) {
             headStart.plan();
         }
@@ -387,6 +400,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
 
     @Override
     public void repaired() {
+        reviewFitness();
         operators.parts().forEach(FeedPart::wake);
     }
 

@@ -122,7 +122,7 @@ public sealed interface Message {
     /**
      * The members are the latest in the sender's log, and the latest that it knows to be committed.
      *
-     * @param blank whether the sender started without its disk, and has yet to catch up
+     * @param blank whether the sender started without its disk, or with a damaged log, and has yet to catch up
      * @param farewell of the asker's last process, if no other can have taken part since
      */
     record ProbeAnswer(

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * other voter, or of a leader and a quorum that work without it, or of the keeper of its {@link Farewells farewell}. The
  * rule is checked in {@code checks/models/guard.pml}.
  *
- * <p>A replica is <i>blank</i> if it has no log and its disk is newer than the group. Two such may have committed anything
- * without the third, so to one of them the other's word is none: it waits for that one's disk, or for its removal.
+ * <p>A replica is <i>blank</i> if its log is damaged, or if it has none and its disk is newer than the group. Two such may have
+ * committed anything without the third, so to one of them the other's word is none: it waits for that one's disk, or for its removal.
  */
 final class Guard {
     private static final int PROBE_INTERVAL_MS = 60;
@@ -41,6 +41,7 @@ final class Guard {
     private final List<String> holders;
     private final BooleanSupplier mayFound;
     private final boolean startedEmpty;
+    private final boolean damaged;
     private final Map<String, ProbeAnswer> answers = new TreeMap<>();
     private final Set<String> blankPeers = new TreeSet<>();
     /** The members may have changed entirely since this disk last saw them, so whoever writes is asked too. */
@@ -58,12 +59,14 @@ final class Guard {
             Farewells farewells,
             List<String> holders,
             BooleanSupplier mayFound,
-            boolean forgotNothing) {
+            boolean forgotNothing,
+            boolean damaged) {
         this.seat = seat;
         this.generations = generations;
         this.farewells = farewells;
         this.holders = holders;
         this.mayFound = mayFound;
+        this.damaged = damaged;
         this.startedEmpty = seat.core().last().index() == 0;
         this.nonce = seat.host().platform().random().nextLong();
         this.stage = forgotNothing ? Stage.LIFTED : Stage.ASKING;
@@ -139,9 +142,14 @@ final class Guard {
                     + " stop them all, and start them on the directories that they had";
         }
         List<String> empty = witnesses().stream().filter(blankPeers::contains).toList();
+        if (!empty.isEmpty() && damaged) {
+            return "an operator, since the log of " + seat.self() + " is damaged, and that of "
+                    + String.join(" and ", empty) + " is damaged or empty. They may have lost what no other holds."
+                    + " See \"Damaged logs\" in docs/failures.md";
+        }
         if (!empty.isEmpty()) {
             return "the disk of " + seat.self() + " or " + String.join(" or ", empty)
-                    + ", which have started empty and may hold what no other does; start them on the directories that"
+                    + ", which have started empty or damaged and may hold what no other does; start them on the directories that"
                     + " they had. Only if those are gone for good, stop one of them and `surety remove` it";
         }
         return isAsking()
@@ -180,7 +188,7 @@ final class Guard {
     }
 
     private boolean isBlank() {
-        return startedEmpty && !isLifted() && !mayFound.getAsBoolean();
+        return !isLifted() && (damaged || (startedEmpty && !mayFound.getAsBoolean()));
     }
 
     private boolean allHoldersAreBlank() {

@@ -350,6 +350,7 @@ final class Leadership {
                 .max(Comparator.comparing(FollowerLink::isResponsive)
                         .thenComparing(link -> !link.isDiskLow())
                         .thenComparingLong(FollowerLink::savedIndex)
+                        .thenComparing(FollowerLink::isWarm)
                         .thenComparingLong(link -> -link.silentMs()))
                 .ifPresent(link -> seat.send(link.node(), new Message.Invitation(term, slow)));
         core.follow(term);

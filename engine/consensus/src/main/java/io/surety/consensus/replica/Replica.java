@@ -59,13 +59,10 @@ public final class Replica<R> implements Group<R> {
         compaction = new Compaction(seat, snapshot);
         Generations generations = new Generations(seat);
         farewells = new Farewells(seat, generations);
+        boolean forgotNothing = spec.brandNew() && found == null;
+        boolean damaged = !forgotNothing && (stored.lacksEntries() || host.log().hasHoles());
         guard = new Guard(
-                seat,
-                generations,
-                farewells,
-                List.copyOf(spec.holders()),
-                spec.mayFound(),
-                spec.brandNew() && found == null);
+                seat, generations, farewells, List.copyOf(spec.holders()), spec.mayFound(), forgotNothing, damaged);
         catchUp = new CatchUp(seat, this::advanced);
         elections = new Elections(seat, guard, generations, catchUp);
         following = new Following(seat, elections, compaction, catchUp);
@@ -78,8 +75,8 @@ public final class Replica<R> implements Group<R> {
         // What was read back counts as durable only once a write after it has been forced.
         seat.durability().saveVote(core.vote(), core.last().index());
         core.start();
-        if (stored.damaged()) {
-            reportDamage();
+        if (damaged || stored.damaged()) {
+            reportDamage(List.copyOf(spec.holders()));
         }
         guard.tick();
         if (core.members().voters().size() == 1) {
@@ -88,12 +85,14 @@ public final class Replica<R> implements Group<R> {
         settle();
     }
 
-    private void reportDamage() {
-        if (core.members().voters().equals(List.of(seat.self()))) {
+    private void reportDamage(List<String> holders) {
+        List<String> alone = List.of(seat.self());
+        // An empty log names only the founders, so the guard then asks the holders.
+        if (core.members().voters().equals(alone) && (core.last().index() > 0 || alone.containsAll(holders))) {
             throw new IllegalStateException(
                     "the only copy of group " + seat.group() + " is damaged; restore it from a backup");
         }
-        LOG.warn("Part of group {} is damaged here, and will be fetched from its other replicas", seat.group());
+        LOG.warn("Part of group {} may be damaged here, and will be fetched from its other replicas", seat.group());
     }
 
     @Override
@@ -450,6 +449,9 @@ public final class Replica<R> implements Group<R> {
         }
         if (!guard.isLifted()) {
             return guard.waitingFor();
+        }
+        if (seat.host().log().isClosingHoles()) {
+            return "its disk to note that its damaged log is refilled";
         }
         if (core.leader() == null) {
             return "a leader to be elected";

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +26,7 @@ final class LogFrames {
     private static final int OLDEST_VERSION = 1;
     private static final int FIRST_STAMPED_VERSION = 3;
     private static final int HEADER_BYTES = 8;
+    private static final int NONCE_AT = HEADER_BYTES + 1;
 
     /**
      * Tells a segment's frames from older bytes in its file.
@@ -67,8 +69,16 @@ final class LogFrames {
         return ByteBuffer.wrap(frame.reserve(0)).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** Reads a segment up to its first frame that is bad, or not its own. Says whether the file is stamped, and so may be used again. */
-    static boolean replay(String path, DiskFile file, long segment, Consumer<LogRecord> reader) {
+    /**
+     * What a segment's reading has found.
+     *
+     * @param reusable whether the file is stamped, and so may be used again
+     * @param hole where a frame is bad, although more follow it than could have been under way with it
+     */
+    record Ending(boolean reusable, OptionalLong hole) {}
+
+    /** Reads a segment up to its first frame that is bad, or not its own. */
+    static Ending replay(String path, DiskFile file, long segment, Consumer<LogRecord> reader) {
         long size = file.size();
         Stamp first = null;
         long offset = 0;
@@ -76,9 +86,9 @@ final class LogFrames {
             ByteReader in = new ByteReader(body);
             Stamp stamp = first == null ? readFirstStamp(path, in) : readStampIfSame(first, in);
             if (stamp == null) {
-                return !Stamp.NONE.equals(first);
+                break;
             } else if (!stamp.equals(Stamp.NONE) && stamp.segment != segment) {
-                return true;
+                return new Ending(true, OptionalLong.empty());
             }
             first = stamp;
             while (in.remaining() > 0) {
@@ -86,10 +96,17 @@ final class LogFrames {
             }
             offset = stamp.roundUp(offset + HEADER_BYTES + body.length);
         }
-        if (isTornAt(file, offset, size, first == null ? Stamp.NONE : first)) {
+        byte[] rest = file.readOrZeros(Math.min(offset, size), Math.toIntExact(Math.max(0, size - offset)), LOG::warn);
+        Stamp own = first == null ? findStamp(rest, segment) : first;
+        boolean stamped = !own.equals(Stamp.NONE);
+        if (stamped && countStamps(rest, own, own.unitBytes) >= LogWriter.MOST_WRITES) {
+            LOG.warn("{} is damaged at byte {}, so the writes that follow cannot be used", path, offset);
+            return new Ending(false, OptionalLong.of(offset));
+        }
+        if (stamped ? countStamps(rest, own, 0) > 0 : !Arrays.equals(rest, new byte[rest.length])) {
             LOG.warn("{} is torn or damaged from byte {} of {}; the rest is ignored", path, offset, size);
         }
-        return first != null && !first.equals(Stamp.NONE);
+        return new Ending(first != null && stamped, OptionalLong.empty());
     }
 
     private static Stamp readFirstStamp(String path, ByteReader in) {
@@ -133,18 +150,32 @@ final class LogFrames {
         return Crc32c.of(body, 0, length) == checksum ? body : null;
     }
 
-    /** Whether anything of this segment lies past an offset. */
-    private static boolean isTornAt(DiskFile file, long offset, long size, Stamp stamp) {
-        byte[] rest = file.readOrZeros(Math.min(offset, size), Math.toIntExact(Math.max(0, size - offset)), LOG::warn);
-        if (stamp.equals(Stamp.NONE)) {
-            return !Arrays.equals(rest, new byte[rest.length]);
-        }
+    /** How many frames of a segment were begun in some of its bytes, whole or not. */
+    private static int countStamps(byte[] rest, Stamp stamp, int from) {
         ByteBuffer bytes = ByteBuffer.wrap(rest).order(ByteOrder.LITTLE_ENDIAN);
-        for (int at = HEADER_BYTES + 1; at + Long.BYTES <= rest.length; at += stamp.unitBytes) {
-            if (bytes.getLong(at) == stamp.nonce) {
-                return true;
+        int count = 0;
+        for (long at = (long) from + NONCE_AT; at + Long.BYTES <= rest.length; at += stamp.unitBytes) {
+            count += bytes.getLong((int) at) == stamp.nonce ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** The stamp of a segment whose first frame is bad, from a later one that is whole. */
+    private static Stamp findStamp(byte[] all, long segment) {
+        ByteBuffer bytes = ByteBuffer.wrap(all).order(ByteOrder.LITTLE_ENDIAN);
+        byte[] number = new ByteWriter().putVarint(segment).toBytes();
+        for (int at = 1; at + NONCE_AT < all.length; at++) {
+            int length = bytes.getInt(at + Integer.BYTES);
+            int numberAt = at + NONCE_AT + Long.BYTES;
+            if (all[at + HEADER_BYTES] == FORMAT_VERSION
+                    && length > 1 + Long.BYTES + number.length
+                    && length <= all.length - at - HEADER_BYTES
+                    && Arrays.equals(all, numberAt, numberAt + number.length, number, 0, number.length)
+                    && Crc32c.of(all, at + HEADER_BYTES, length) == bytes.getInt(at)) {
+                ByteReader in = new ByteReader(Arrays.copyOfRange(all, at + NONCE_AT, at + HEADER_BYTES + length));
+                return readStamp(in.getLong(), in);
             }
         }
-        return false;
+        return Stamp.NONE;
     }
 }

@@ -57,6 +57,11 @@ final class NextSegments {
         }
     }
 
+    /** The same, for one that is damaged. */
+    void setAside(long old) {
+        loop.execute(() -> files.setAside(old));
+    }
+
     void setDiskLow(boolean low) {
         boolean turnedLow = low && !diskLow;
         diskLow = low;

@@ -10,9 +10,10 @@ import java.util.function.Consumer;
 /** The write-ahead log's files, by their numbers. Calls may block. */
 record SegmentFiles(Disk disk) {
     private static final String DIRECTORY = "raft/log";
+    private static final String DAMAGED = "raft/damaged";
 
     /** @param durable completes once what was read is, which a killed process left open */
-    record Replayed(boolean reusable, CompletableFuture<Void> durable) {}
+    record Replayed(LogFrames.Ending ending, CompletableFuture<Void> durable) {}
 
     List<Long> list() {
         return disk.list(DIRECTORY).stream()
@@ -45,6 +46,25 @@ record SegmentFiles(Disk disk) {
 
     void delete(long segment) {
         disk.delete(path(segment));
+    }
+
+    boolean isRefilled(long segment, long hole) {
+        return disk.list(DAMAGED).contains(noteOf(segment, hole));
+    }
+
+    CompletableFuture<Void> noteRefilled(long segment, long hole) {
+        return disk.replace(DAMAGED + "/" + noteOf(segment, hole));
+    }
+
+    /** Nothing reads it again, but it may hold the only copy of the writes past its hole. */
+    void setAside(long segment) {
+        String kept = String.format(Locale.ROOT, "%s/%012d", DAMAGED, segment);
+        disk.delete(kept);
+        disk.move(path(segment), kept);
+    }
+
+    private static String noteOf(long segment, long hole) {
+        return String.format(Locale.ROOT, "%012d-%d.refilled", segment, hole);
     }
 
     private static String path(long segment) {

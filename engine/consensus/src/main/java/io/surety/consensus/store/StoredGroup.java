@@ -46,6 +46,11 @@ public final class StoredGroup {
         return snapshotDamaged || endsAfterGap;
     }
 
+    /** Whether entries are among that. A log that runs from the first one lacks none for want of its snapshot. */
+    public boolean lacksEntries() {
+        return endsAfterGap || (snapshotDamaged && entries.isEmpty());
+    }
+
     long snapshotIndex() {
         return base.index();
     }

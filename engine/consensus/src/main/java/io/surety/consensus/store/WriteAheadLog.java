@@ -36,6 +36,7 @@ public final class WriteAheadLog {
     private final NextSegments next;
     private final long segmentBytes;
     private final Round round;
+    private final Holes holes;
 
     /** The last few that have records. Numbers do not tell a segment's age, since spare files take some. */
     private final Deque<Long> newest = new ArrayDeque<>();
@@ -57,6 +58,7 @@ public final class WriteAheadLog {
     private boolean writeQueued;
     private long segment;
     private boolean replayIsDurable;
+    private boolean refilled;
 
     /** Each run starts a new segment, so that it never writes after a torn tail. */
     private boolean begun;
@@ -67,13 +69,15 @@ public final class WriteAheadLog {
         this.segmentBytes = segmentBytes;
         this.round = new Round(platform.mainLoop(), platform.clock()::monotonicMs, LINGER_MS, this::writeSoon);
         SegmentFiles files = new SegmentFiles(platform.disk());
+        holes = new Holes(files);
         List<CompletableFuture<Void>> forced = new ArrayList<>();
         for (long stored : files.list()) {
             segment = stored;
             needed.put(segment, new HashMap<>());
             SegmentFiles.Replayed replayed = files.replay(segment, record -> replay(record, groups));
             forced.add(replayed.durable());
-            if (!replayed.reusable()) {
+            replayed.ending().hole().ifPresent(offset -> holes.add(stored, offset));
+            if (!replayed.ending().reusable()) {
                 unstamped.add(stored);
             }
         }
@@ -126,6 +130,31 @@ public final class WriteAheadLog {
 
     public void delete(String group) {
         add(new LogRecord.Deleted(group));
+    }
+
+    /** Whether forced writes were found damaged, at this start or an earlier one, and any group may still lack them. */
+    public boolean hasHoles() {
+        return !refilled && holes.areOpen();
+    }
+
+    /** Whether they are refilled, but a restart would not know it yet. */
+    public boolean isClosingHoles() {
+        return refilled && holes.areOpen();
+    }
+
+    /** Says that every group has been given back whatever it had. */
+    public void refilled() {
+        refilled = true;
+        Runnable close = () -> holes.close(platform.mainLoop(), platform.diskLoop(Platform.LOG_FILES_LOOP));
+        if (queued.isEmpty()) {
+            // One more record shows when all before it are durable.
+            votes.entrySet().stream().findFirst().ifPresent(last -> saveVote(last.getKey(), last.getValue()));
+        }
+        if (queued.isEmpty()) {
+            close.run();
+        } else {
+            afterLastRecord(close);
+        }
     }
 
     /** Says that a result waits for what has been added. */
@@ -297,8 +326,10 @@ public final class WriteAheadLog {
 
     private void retireUnneeded() {
         needed.headMap(segment).entrySet().removeIf(old -> {
-            boolean unneeded = old.getValue().isEmpty();
-            if (unneeded) {
+            boolean unneeded = old.getValue().isEmpty() && !(holes.isIn(old.getKey()) && holes.areOpen());
+            if (unneeded && holes.isIn(old.getKey())) {
+                next.setAside(old.getKey());
+            } else if (unneeded) {
                 next.retire(old.getKey(), !unstamped.remove(old.getKey()));
             }
             return unneeded;

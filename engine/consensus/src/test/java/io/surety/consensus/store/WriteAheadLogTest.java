@@ -119,7 +119,7 @@ class WriteAheadLogTest {
             }
             sim.requireNoHalt();
             machine().powerLoss();
-            var _ = boot();
+            assertThat(boot().hasHoles()).as("seed %d", seed).isFalse();
 
             StoredGroup found = stored.getOrDefault("g", StoredGroup.empty());
             assertThat(found.last().index()).as("seed %d", seed).isGreaterThanOrEqualTo(durableIndex);

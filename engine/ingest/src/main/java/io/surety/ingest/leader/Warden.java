@@ -141,8 +141,8 @@ final class Warden {
     }
 
     /**
-     * A sender's word does not show that a stop's seconds are filled, since it may have had its verdicts from disks that have
-     * gone back. So one that looks unfilled waits until its results are sure to be labelled.
+     * A stop's second that closes is taken for filled, so one that looks unfilled waits until its results are sure to be
+     * labelled. That nothing was expected is no evidence. Nor is a sender's word, which may rest on disks that have gone back.
      */
     private void closeIfFilled(long slide, long passed, Outage outage, long nowMs) {
         busy = true;
@@ -156,6 +156,7 @@ final class Warden {
                 commit(new Command.Close(
                         lastWholeAfter(slide, passed, outage.below(), nowMs, (_, own) -> own.readings() > 0)));
             } else {
+                wakeAtMs = Long.MAX_VALUE;
                 announceHold(debts, rolls.of(debts), 0, Hold.Outlook.UNFILLED, outage, nowMs);
             }
         });
@@ -198,7 +199,11 @@ final class Warden {
             usuallyOwing = context.expectsLatecomers(slide)
                     ? usuallyOwing
                     : outcome.own().keys().owing();
-            commit(new Command.Close(lastReadyAfter(slide, outage.below(), nowMs)));
+            if (context.isAwaitedAfterStop(slide) && outcome.all().readings() == 0) {
+                closeIfFilled(slide, slide, outage, nowMs);
+            } else {
+                commit(new Command.Close(lastReadyAfter(slide, outage.below(), nowMs)));
+            }
         } else if (wakeAtMs <= nowMs) {
             commit(new Command.Sync());
         } else {
@@ -302,6 +307,7 @@ final class Warden {
                 below,
                 nowMs,
                 (next, own) -> !isOnItsWay(next, own)
+                        && (own.readings() > 0 || !context.isAwaitedAfterStop(next))
                         && lastGainMs(next, own, own, below)
                                         + machine.timetable().latenessMs(next)
                                 <= machine.clockMs());

@@ -20,12 +20,14 @@ import io.surety.dataflow.feed.Mark;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.StreamDefinition;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a cluster goes on without slides that only removed nodes had, as changes to a {@link Draft}. */
@@ -140,13 +142,13 @@ public final class Mending {
      */
     public static void beginRecovery(Draft draft, List<String> removed, List<String> losing, long plannedAt) {
         ClusterMap map = draft.map();
+        Stream<String> left = removed.stream()
+                .flatMap(node -> groupsOf(map, part -> part.placement().hosts().contains(node)).stream());
         Backups.setRecovering(
                 draft,
-                groupsOf(
-                        map,
-                        part -> !losing.contains(part.group())
-                                && (isRecovering(map, part)
-                                        || part.placement().hosts().stream().anyMatch(removed::contains))));
+                Stream.concat(map.backups().recovering().stream(), left)
+                        .filter(group -> !losing.contains(group))
+                        .toList());
         map.enrolments().stream()
                 .filter(enrolment -> enrolment.refilling() && enrolment.version() > plannedAt)
                 .forEach(enrolment -> labelStarted(draft, enrolment.node()));
@@ -156,14 +158,17 @@ public final class Mending {
     public static void endRecovery(Draft draft, Predicate<Part> isOver) {
         ClusterMap map = draft.map();
         if (!map.backups().recovering().isEmpty()) {
-            Backups.setRecovering(draft, groupsOf(map, part -> isRecovering(map, part) && !isOver.test(part)));
+            List<String> still = groupsOf(map, part -> isRecovering(map, part) && !isOver.test(part));
+            Backups.setRecovering(
+                    draft,
+                    map.backups().recovering().stream().filter(still::contains).toList());
         }
     }
 
     /** Labels the listed groups whose loss is completed by a node that has just started, perhaps on an old disk. */
     public static void labelStarted(Draft draft, String started) {
         ClusterMap map = draft.map();
-        Predicate<Part> loses = part -> isRecovering(map, part) && losesMajority(map, part.placement(), started);
+        Predicate<Part> loses = part -> isRecovering(map, part) && losesMajority(map, part, started);
         labelLostMajorities(draft, groupsOf(map, loses));
         endRecovery(draft, loses);
     }
@@ -179,13 +184,21 @@ public final class Mending {
                 .toList();
     }
 
-    private static boolean losesMajority(ClusterMap map, Placement placement, String started) {
-        List<String> replicas = placement.replicas();
-        long holders = replicas.stream()
-                .filter(node ->
-                        !map.removed().contains(node) && !map.enrolmentOf(node).refilling())
+    /**
+     * The map does not say who voted: a host that is whole may have been voted out, or never in. So those that are lost are
+     * counted as well as those that are left, and each is taken to have been a voter.
+     */
+    private static boolean losesMajority(ClusterMap map, Part part, String started) {
+        Placement placement = part.placement();
+        Predicate<String> stays = node -> !map.removed().contains(node);
+        Predicate<String> refilling = node -> map.enrolmentOf(node).refilling();
+        long left = placement.replicas().stream()
+                .filter(stays.and(refilling.negate()))
                 .count();
-        return replicas.contains(started) && 2 * holders < map.redundancy().voters();
+        long lost = Collections.frequency(map.backups().recovering(), part.group())
+                + placement.hosts().stream().filter(stays.and(refilling)).count();
+        int voters = map.redundancy().voters();
+        return placement.hosts().contains(started) && (2 * left < voters || 2 * lost > voters);
     }
 
     /**
