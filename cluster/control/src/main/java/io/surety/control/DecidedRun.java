@@ -1,14 +1,36 @@
 package io.surety.control;
 
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.Globals;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A decided result and, if its windows are empty, those like it that follow, up to the slide {@code last}. */
 public record DecidedRun(long first, long last, ResultHeader header, Globals globals) {
+    /** Why a revision fails at its newest result, or at all that are to come. An alert that has yet to take over is judged by its query. */
+    public static @Nullable String newestFailureOf(ControlMachine machine, TaskEntry revision) {
+        if (revision.plan().fault() != null || revision.first() == null) {
+            return revision.plan().fault();
+        }
+        TaskEntry task = revision.warmsUp() && revision.definition().alert() != null
+                ? new Graph(machine.state().map()).tasksRead(revision).getFirst()
+                : revision;
+        long newest = task.resultThrough(machine.decidedThrough(FeedId.results(task.id())));
+        try {
+            if (newest <= task.start()) {
+                return null;
+            }
+            DecidedRun run = from(machine, task, newest);
+            return run.header.failureAt(task.plan(), newest, run.globals);
+        } catch (MissingSlidesException underRepair) {
+            return null;
+        }
+    }
+
     /** Throws {@link MissingSlidesException} if this node has yet to repair it, or no longer retains it */
     public static DecidedRun from(ControlMachine machine, TaskEntry task, long first) {
         SlideLog headers = machine.feed(FeedId.results(task.id())).log();

@@ -102,6 +102,38 @@ public final class ManifestCompiler {
         }
     }
 
+    /** A {@link Replanner}. Its steps are its own, since those that run may be wrong, or lack history. */
+    static @Nullable TaskDefinition planAgain(TaskDefinition stored, Manifest current) {
+        Entry root = Entry.parse(render(new Manifest(List.of(), List.of(stored))));
+        ManifestCompiler compiler = new ManifestCompiler(current, root);
+        compiler.planning.add(stored.name());
+        AlertDefinition alert = stored.alert();
+        AlertBinder alerts = alert == null
+                ? null
+                : new AlertBinder(
+                        root.get("tasks").get(stored.name()),
+                        stored.revision(),
+                        alert,
+                        compiler.alertPlanOf(stored.name()));
+        try {
+            PlannedQuery query = compiler.requireRoom(
+                    compiler.plan(stored.sql(), alerts, "_again_of_" + stored.name() + "_" + stored.revision()));
+            return new TaskDefinition(
+                    stored.name(),
+                    stored.sql(),
+                    stored.contract(),
+                    stored.retainMs(),
+                    query.stream(),
+                    query.plan(),
+                    query.upstream(),
+                    null,
+                    stored.revision(),
+                    alert);
+        } catch (Refusal | SuretyException refused) {
+            return null;
+        }
+    }
+
     /** The manifest as JSON that {@link #compile} reads back unchanged. */
     public static String render(Manifest manifest) {
         ObjectNode root = Json.MAPPER.createObjectNode();
@@ -276,21 +308,15 @@ public final class ManifestCompiler {
     /** @param suffix goes in the names of its steps. Tasks share the steps that have one name. */
     private PlannedQuery plan(String sql, @Nullable AlertBinder alert, String suffix) {
         Names names = new Names(suffix);
-        PlannedQuery query;
-        do {
-            plannedBytes -= names.innerBytes;
-            names.innerBytes = 0;
-            BoundQuery bound = BoundQuery.of(sql, names);
-            query = PlannedQuery.of(alert == null ? bound : alert.bind(bound, names), suffix);
-        } while (names.unread.findMoreIn(query));
-        return query;
+        BoundQuery bound = BoundQuery.of(sql, names);
+        return names.inner.planReader(alert == null ? bound : alert.bind(bound, names));
     }
 
     static TaskDefinition innerTaskOf(PlannedQuery query) {
         return innerTaskOf(query, "");
     }
 
-    private static TaskDefinition innerTaskOf(PlannedQuery query, String suffix) {
+    static TaskDefinition innerTaskOf(PlannedQuery query, String suffix) {
         return new TaskDefinition(
                 Upstream.nameOf("part" + suffix, query),
                 "",
@@ -346,12 +372,12 @@ public final class ManifestCompiler {
 
     /** The running streams and tasks, and those of the manifest. */
     private final class Names implements Catalog {
-        private final UnreadColumns unread = new UnreadColumns();
+        private final InnerTasks inner;
         private final String suffix;
-        private long innerBytes;
 
         Names(String suffix) {
             this.suffix = suffix;
+            this.inner = new InnerTasks(suffix);
         }
 
         @Override
@@ -391,11 +417,7 @@ public final class ManifestCompiler {
 
         @Override
         public TaskDefinition innerTask(BoundQuery part) {
-            long before = plannedBytes;
-            TaskDefinition inner = innerTaskOf(requireRoom(PlannedQuery.of(unread.blankedIn(part), suffix)), suffix);
-            innerBytes += plannedBytes - before;
-            unread.note(inner);
-            return inner;
+            return inner.add(part, requireRoom(PlannedQuery.of(part, suffix)));
         }
 
         @Override

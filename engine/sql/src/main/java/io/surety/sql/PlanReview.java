@@ -36,6 +36,11 @@ public final class PlanReview implements Replanner {
     }
 
     @Override
+    public @Nullable TaskDefinition planAgain(TaskDefinition stored, Manifest current) {
+        return ManifestCompiler.planAgain(stored, current);
+    }
+
+    @Override
     public @Nullable String faultOf(TaskDefinition stored, Manifest readable) {
         if (Upstream.isInner(stored.name())) {
             return null;

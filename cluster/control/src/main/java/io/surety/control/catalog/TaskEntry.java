@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param counts the ids of the counts that it reads. Empty for a task of an earlier release, which had one set for a measure.
  * @param readersPriority the highest among the tasks that are made from it; null if there are none
  * @param suspectThrough the last result that an earlier release may have got wrong with no label; null if there is none
+ * @param checked true once the faults of 0.4.0 can do no more harm through it. Null before that, and so always at level 1.
  */
 public record TaskEntry(
         long id,
@@ -30,7 +31,11 @@ public record TaskEntry(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long suspectThrough,
         Bounds bounds,
         Standing standing,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tenure tenure) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tenure tenure,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean checked) {
+    /** Begins the fault of a plan that 0.4.0 made wrongly. */
+    public static final String WRONG_PLAN = "Surety 0.4.0 planned task ";
+
     public TaskEntry {
         counts = Objects.requireNonNullElse(counts, List.of());
         bounds = Objects.requireNonNullElse(bounds, Bounds.NONE);
@@ -50,6 +55,7 @@ public record TaskEntry(
                 null,
                 bounds,
                 standing,
+                null,
                 null);
     }
 
@@ -68,7 +74,8 @@ public record TaskEntry(
                 suspectThrough,
                 bounds,
                 standing,
-                tenure);
+                tenure,
+                checked);
     }
 
     public TaskEntry startingAt(long windowEnd, List<Long> countsIds) {
@@ -83,7 +90,8 @@ public record TaskEntry(
                 suspectThrough,
                 bounds,
                 standing,
-                tenure);
+                tenure,
+                checked);
     }
 
     public TaskEntry withStanding(Standing other) {
@@ -98,7 +106,8 @@ public record TaskEntry(
                 suspectThrough,
                 bounds,
                 other,
-                tenure);
+                tenure,
+                checked);
     }
 
     public TaskEntry withReadersPriority(@Nullable Integer priority) {
@@ -113,7 +122,8 @@ public record TaskEntry(
                 suspectThrough,
                 bounds,
                 standing,
-                tenure);
+                tenure,
+                checked);
     }
 
     public TaskEntry withSuspectThrough(long windowEnd) {
@@ -128,7 +138,8 @@ public record TaskEntry(
                 windowEnd,
                 bounds,
                 standing,
-                tenure);
+                tenure,
+                checked);
     }
 
     public TaskEntry withTenure(Tenure other) {
@@ -143,7 +154,8 @@ public record TaskEntry(
                 suspectThrough,
                 bounds,
                 standing,
-                other);
+                other,
+                checked);
     }
 
     /** Null lets it go on for ever. */
@@ -160,7 +172,34 @@ public record TaskEntry(
                 suspectThrough,
                 other,
                 standing,
-                tenure);
+                tenure,
+                checked);
+    }
+
+    /** Whether it is a user's task that 0.4.0 may have planned or started. */
+    public boolean awaitsCheck() {
+        return checked == null && !Upstream.isInner(name()) && !oneOff();
+    }
+
+    public boolean wasPlannedWrongly() {
+        String fault = plan().fault();
+        return fault != null && fault.startsWith(WRONG_PLAN);
+    }
+
+    public TaskEntry asChecked() {
+        return new TaskEntry(
+                id,
+                definition,
+                streamId,
+                first,
+                earlierContracts,
+                counts,
+                readersPriority,
+                suspectThrough,
+                bounds,
+                standing,
+                tenure,
+                true);
     }
 
     public Tenure place() {

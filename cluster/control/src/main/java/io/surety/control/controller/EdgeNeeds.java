@@ -5,6 +5,7 @@ import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.VertexEntry;
@@ -34,6 +35,16 @@ final class EdgeNeeds {
                 new Graph(map)
                         .upstreamOf(vertex.vertex().asSource())
                         .forEach(source -> note(map.feedOf(source), wanted));
+            }
+        }
+        // Its results fail until it has another plan, and they can be made up for only from its input.
+        for (TaskEntry task : map.tasks()) {
+            if (task.wasPlannedWrongly() && Revisions.of(map, task).newest().id() == task.id()) {
+                for (String input : task.definition().inputs()) {
+                    note(
+                            map.feedOf(map.stream(input).isPresent() ? Source.stream(input) : Source.task(input)),
+                            EVERYTHING);
+                }
             }
         }
         for (StreamEntry stream : map.startedStreams()) {

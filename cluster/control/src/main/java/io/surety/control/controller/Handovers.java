@@ -1,6 +1,7 @@
 package io.surety.control.controller;
 
 import io.surety.control.ControlMachine;
+import io.surety.control.DecidedRun;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.Revisions;
@@ -93,9 +94,13 @@ final class Handovers {
         // Decisions run on to just before the next result, so the notice counts from the last one.
         long near = Math.max(present.resultThrough(decided), due) + (live ? NOTICE_SLIDES : 0);
         long slide = RevisionEdits.lastBefore(present, next, Math.max(decided, near));
-        return !live || keepsUp(present, witnessOf(next))
+        return !live || (keepsUp(present, witnessOf(next)) && (!fails(next) || fails(present)))
                 ? Optional.of(new Switch(present.id(), next.id(), slide))
                 : Optional.empty();
+    }
+
+    private boolean fails(TaskEntry revision) {
+        return DecidedRun.newestFailureOf(replica.machine(), revision) != null;
     }
 
     /** An alert makes nothing until it knows which keys to take over, so its query must speak for it. */

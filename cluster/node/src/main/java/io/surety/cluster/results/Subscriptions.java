@@ -21,6 +21,7 @@ import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
+import io.surety.query.plan.ResultShape;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -189,8 +190,10 @@ public final class Subscriptions {
                 || !task.plan().gather().summaries().isEmpty();
         boolean readsRows = wantsRows && task.plan().keyed() != null;
         HashRange share = readsRows ? shareFor(task, query, from) : query.share();
+        int sharedBy = query.share().equals(HashRange.ALL) ? ViewKind.NOT_SHARED : ResultShape.sharingKey(task.plan());
         return shared.computeIfAbsent(
-                new ViewKind(task.taskId(), wantsRows, share, !share.equals(query.share()), query.background()),
+                new ViewKind(
+                        task.taskId(), wantsRows, share, sharedBy, !share.equals(query.share()), query.background()),
                 kind -> new TaskViews(services, loopFor(readsRows), kind));
     }
 
@@ -217,7 +220,9 @@ public final class Subscriptions {
         if (Recency.isSoon(query.until(), started) || (!live && ofOneKey < FEW_VIEWS_OF_A_KEY)) {
             return own;
         }
-        if (live && shared.containsKey(new ViewKind(task.taskId(), true, HashRange.ALL, false, query.background()))) {
+        if (live
+                && shared.containsKey(new ViewKind(
+                        task.taskId(), true, HashRange.ALL, ViewKind.NOT_SHARED, false, query.background()))) {
             return HashRange.ALL;
         }
         return state.map().stream(task.streamId()).orElseThrow().currentPartitions().stream()

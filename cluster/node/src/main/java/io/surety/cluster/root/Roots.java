@@ -6,6 +6,7 @@ import io.surety.cluster.contract.Interruptions;
 import io.surety.cluster.contract.RecentLabels;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
+import io.surety.control.DecidedRun;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
@@ -35,12 +36,14 @@ public final class Roots implements ControlReplica.TaskRoots {
     private final Map<Long, StreamRoots> streams = new TreeMap<>();
     private final RangeBalancer balancer;
     private final StoredPlans storedPlans;
+    private final WrongPlans wrongPlans;
     private final Interruptions interruptions;
     private final Commits commits;
     private CompletableFuture<?> readingLabels = CompletableFuture.completedFuture(true);
 
     public Roots(NodeServices services, ControlReplica control, Replanner replanner, Absences absences) {
         this.storedPlans = new StoredPlans(services.links().platform(), control, replanner);
+        this.wrongPlans = new WrongPlans(services.links().platform(), control, replanner);
         this.services = services;
         this.control = control;
         this.interruptions = new Interruptions(services.links(), control.loop(), absences);
@@ -51,6 +54,7 @@ public final class Roots implements ControlReplica.TaskRoots {
     @Override
     public void stateChanged() {
         storedPlans.stateChanged();
+        wrongPlans.stateChanged();
         ClusterMap map = control.state().map();
         for (long id : List.copyOf(streams.keySet())) {
             if (map.stream(id).isEmpty()) {
@@ -94,6 +98,7 @@ public final class Roots implements ControlReplica.TaskRoots {
         balancer.stop();
         interruptions.stop();
         storedPlans.stop();
+        wrongPlans.stop();
         streams.values().forEach(StreamRoots::stop);
         streams.clear();
     }
@@ -135,10 +140,12 @@ public final class Roots implements ControlReplica.TaskRoots {
     private ClusterStatus.NextRevision comingOf(TaskEntry next) {
         ClusterStatus.TaskStatus own = statusOf(next, null, next.first());
         boolean fixed = !next.warmsUp();
+        String failure =
+                own.state().equals("failing") ? own.cause() : DecidedRun.newestFailureOf(control.machine(), next);
         return new ClusterStatus.NextRevision(
                 next.revision(),
-                own.state().equals("failing") ? "failing" : "warming_up",
-                own.cause(),
+                failure != null ? "failing" : "warming_up",
+                failure != null ? failure : own.cause(),
                 fixed ? Long.valueOf(next.shownAfter() + 1) : null,
                 fixed ? null : next.first(),
                 own.lagSeconds(),

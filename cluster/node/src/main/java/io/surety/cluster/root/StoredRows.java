@@ -60,7 +60,7 @@ final class StoredRows {
     }
 
     /** Marks a task's decided results up to a slide, and those that counted them. Later readers inherit a gap from the marks. */
-    private static void mark(Draft draft, ControlMachine machine, long taskId, long limit) {
+    static void mark(Draft draft, ControlMachine machine, long taskId, long limit) {
         TaskEntry task = draft.map().task(taskId).orElseThrow();
         if (task.first() == null) {
             return;

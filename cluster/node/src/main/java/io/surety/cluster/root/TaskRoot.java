@@ -122,13 +122,20 @@ final class TaskRoot {
         guard.run(this::propose);
     }
 
-    /** Whether an exception has stopped it, and it is time for a new one. */
+    /** Whether it is time for a new one: an exception has stopped it, or its plan was found to be wrong. */
     boolean needsReplacing() {
-        return guard.mayRetry();
+        return guard.mayRetry() || hasOldPlan();
+    }
+
+    private boolean hasOldPlan() {
+        return !Objects.equals(task().plan().fault(), windows.plan().fault());
     }
 
     private void propose() {
         if (stopped || services.links().clock().nowMs() == ClusterClock.UNKNOWN) {
+            return;
+        }
+        if (hasOldPlan() || WrongPlans.holds(control.state().map(), task())) {
             return;
         }
         if (!deciding.contains(FeedId.globals(taskId))) {

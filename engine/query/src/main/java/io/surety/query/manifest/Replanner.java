@@ -15,6 +15,10 @@ public interface Replanner {
 
     Replanned replan(String sql, StreamDefinition stream);
 
+    /** The task as this release would plan it now, with steps of its own. Null if it would refuse it. */
+    @Nullable
+    TaskDefinition planAgain(TaskDefinition stored, Manifest current);
+
     /**
      * What the release that planned a task got wrong, or null if nothing.
      *

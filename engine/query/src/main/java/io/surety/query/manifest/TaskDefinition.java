@@ -77,7 +77,24 @@ public record TaskDefinition(
 
     /** The users' streams, tables and tasks that it reads itself, without what those tasks read. */
     public Set<String> inputs() {
-        Upstream steps = Upstream.of(List.of(this));
+        Set<String> reached = reachedIn(Upstream.of(List.of(this)));
+        reached.removeIf(Upstream::isInner);
+        return reached;
+    }
+
+    /** The steps that its own query is made of, without those of the users' tasks that it reads. */
+    public Upstream ownSteps() {
+        Upstream all = Upstream.of(List.of(this));
+        Set<String> own = reachedIn(all);
+        return new Upstream(
+                all.vertices().stream()
+                        .filter(step -> own.contains(step.name()))
+                        .toList(),
+                all.streams().stream().filter(step -> own.contains(step.name())).toList(),
+                all.tasks().stream().filter(step -> own.contains(step.name())).toList());
+    }
+
+    private Set<String> reachedIn(Upstream steps) {
         Set<String> seen = new TreeSet<>();
         for (Deque<String> left = new ArrayDeque<>(List.of(stream)); !left.isEmpty(); ) {
             String next = left.remove();
@@ -85,7 +102,6 @@ public record TaskDefinition(
                 left.addAll(steps.inputsOf(next));
             }
         }
-        seen.removeIf(Upstream::isInner);
         return seen;
     }
 
@@ -112,6 +128,18 @@ public record TaskDefinition(
 
     public TaskDefinition withPlan(QueryPlan other) {
         return new TaskDefinition(name, sql, contract, retainMs, stream, other, upstream, null, revision, alert);
+    }
+
+    /** What it lacks to answer before a slide of its own stream closes, or null. */
+    public @Nullable String lackToAnswerEarly(StreamDefinition read) {
+        Contract.Fallback fallback = contract.fallback();
+        if (contract.rankError() == 0 && (fallback == null || fallback.rankError() == 0)) {
+            return "a rank_error";
+        }
+        if (plan.keyed() != null || !plan.globals().stream().allMatch(GlobalAggregate::mayBeApproximate)) {
+            return "a query of global quantiles only";
+        }
+        return read.maxRate() == 0 ? "a max_rate on the stream" : null;
     }
 
     /** Whether its fallback saves CPU under overload, by letting its rows be judged against an earlier quantile. */

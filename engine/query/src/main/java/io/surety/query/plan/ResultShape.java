@@ -2,6 +2,7 @@ package io.surety.query.plan;
 
 import io.surety.protocol.Column;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,28 @@ public final class ResultShape {
     /** Whether a task that was planned to read one can read the other. Its plan relies on more than a subscriber sees. */
     public static boolean readAlike(QueryPlan one, QueryPlan other) {
         return keyOrigins(one).equals(keyOrigins(other)) && firstCopies(one).equals(firstCopies(other));
+    }
+
+    /** The first key that is made from the column by which its rows are shared out, or their number if none is. */
+    public static int sharingKey(QueryPlan plan) {
+        int keys = plan.gather().keys().size();
+        if (!plan.rowsCanBeShared() || plan.gather().rows().feed() == Gather.NO_FEED) {
+            return keys;
+        }
+        KeyedPlan.Feed feed = Objects.requireNonNull(plan.keyed())
+                .feeds()
+                .get(plan.gather().rows().feed());
+        List<Integer> made = List.of(feed.routingColumn());
+        for (Stage stage : plan.gather().rows().stages()) {
+            List<Expression> columns = ((Stage.Select) stage).columns();
+            List<Integer> from = made;
+            made = IntStream.range(0, columns.size())
+                    .filter(column -> columns.get(column)
+                            .contains(part -> part instanceof Expression.Input input && from.contains(input.index())))
+                    .boxed()
+                    .toList();
+        }
+        return made.stream().reduce(keys, Math::min);
     }
 
     /** For each of its keys and then its columns, the first of those that always has the same value. */

@@ -28,6 +28,7 @@ final class Grouping {
     private final Relation input;
     private final ExpressionBinder inputBinder;
     private final boolean overReadings;
+    private final boolean hasGlobals;
     private final List<Expression> keys = new ArrayList<>();
     private final List<Field> keyFields = new ArrayList<>();
     private final List<WindowAggregate> aggregates = new ArrayList<>();
@@ -40,6 +41,7 @@ final class Grouping {
         input = scope.relation();
         inputBinder = scope.binder(consumed);
         overReadings = input.source() instanceof Source.Readings;
+        hasGlobals = scope.readsGlobals();
         if (input.source() instanceof Source.Readings readings && readings.windowSeconds() == 0) {
             throw new Refusal(Objects.requireNonNull(select.getFrom()), "a stream is read through HOP or TUMBLE");
         }
@@ -149,8 +151,7 @@ final class Grouping {
     private Panes.Folded folded(Relations relations, SqlNode place) {
         Source.Groups groups = new Source.Groups(input.source(), input.filter(), keys, aggregates);
         // Globals belong to the plan over these very readings.
-        boolean stays = input.guard() != null && input.guard().contains(Expression.Global.class::isInstance);
-        Panes.Folded folded = stays ? Panes.Folded.same(groups) : Panes.fold(groups, relations);
+        Panes.Folded folded = hasGlobals ? Panes.Folded.same(groups) : Panes.fold(groups, relations);
         Panes.requireFewReadings(folded.groups(), place);
         return folded;
     }

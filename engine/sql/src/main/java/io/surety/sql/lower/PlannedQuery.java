@@ -1,11 +1,13 @@
 package io.surety.sql.lower;
 
 import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.sql.bind.BoundQuery;
 import io.surety.sql.bind.Origin;
+import io.surety.sql.bind.Refusal;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -18,15 +20,29 @@ import java.util.stream.Stream;
  * @param stream the one that the plan reads
  */
 public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
+    /** Told which columns of a task's flat rows a plan reads. Returns the task that is to give them, under the same numbers. */
+    public interface Inputs {
+        TaskDefinition read(TaskDefinition task, List<Integer> columns);
+    }
+
+    /** The refusal of a plan that would give wrong answers. */
+    public static Refusal faulty(String fault) {
+        return new Refusal("Surety planned this query wrongly, which is a bug to report: " + fault);
+    }
+
     public static PlannedQuery of(BoundQuery query) {
         return of(query, "");
     }
 
     /** With a suffix in the names of its vertices. */
     public static PlannedQuery of(BoundQuery query, String suffix) {
+        return of(query, suffix, (task, _) -> task);
+    }
+
+    public static PlannedQuery of(BoundQuery query, String suffix, Inputs inputs) {
         Origin origin = query.result().frame().origin();
         if (!(origin instanceof Origin.Ingested(StreamDefinition stream))) {
-            return derived(query, suffix, DerivedKey.of(query));
+            return derived(query, suffix, inputs, DerivedKey.of(query));
         }
         PlannedQuery inPlace = inPlace(query, stream);
         List<Integer> keys = stream.schema().keyColumns();
@@ -36,6 +52,7 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
                 .map(lead -> derived(
                         query,
                         suffix,
+                        inputs,
                         Stream.concat(Stream.of(keys.get(lead)), keys.stream())
                                 .distinct()
                                 .toList()))
@@ -64,7 +81,7 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
                                 && !window.keyPositions().contains(0));
     }
 
-    private static PlannedQuery derived(BoundQuery query, String suffix, List<Integer> keys) {
+    private static PlannedQuery derived(BoundQuery query, String suffix, Inputs inputs, List<Integer> keys) {
         Origin origin = query.result().frame().origin();
         QueryPlan plan = Planner.plan(query, keys);
 
@@ -78,7 +95,8 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
                 .toList();
         QueryPlan shuffled = plan.renumbered(columns::indexOf, position -> keptKeys.indexOf(keys.get(position)));
         Combining combining = Vertices.hasIngested(origin) ? Combining.of(shuffled) : null;
-        Vertices vertices = new Vertices(plan.keyed() == null ? 0 : plan.keyed().longestWindowSeconds(), suffix);
+        Vertices vertices =
+                new Vertices(plan.keyed() == null ? 0 : plan.keyed().longestWindowSeconds(), suffix, inputs);
         String stream = vertices.derive(
                 origin,
                 columns,

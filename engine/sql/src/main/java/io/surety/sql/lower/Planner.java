@@ -6,6 +6,7 @@ import io.surety.query.plan.Gather;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.Measure;
+import io.surety.query.plan.PlanCheck;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
 import io.surety.query.plan.WindowAggregate;
@@ -45,11 +46,13 @@ public final class Planner {
     /** @param keyColumns of the stream that it will read, among its origin's columns */
     static QueryPlan plan(BoundQuery query, List<Integer> keyColumns) {
         // Summaries are numbered after the globals, and only a first pass tells how many of those are used.
-        return new Planner(
-                        query,
-                        keyColumns,
-                        new Planner(query, keyColumns, 0).plan().globals().size())
-                .plan();
+        int globals = new Planner(query, keyColumns, 0).plan().globals().size();
+        QueryPlan plan = new Planner(query, keyColumns, globals).plan();
+        String fault = PlanCheck.faultOf(plan, query.result().frame().origin().columns());
+        if (fault != null) {
+            throw PlannedQuery.faulty(fault);
+        }
+        return plan;
     }
 
     private QueryPlan plan() {
@@ -90,6 +93,9 @@ public final class Planner {
             return part;
         }
         GlobalValue value = query.globals().get(global.index());
+        if (!value.groups().frame().equals(query.result().frame())) {
+            throw PlannedQuery.faulty("it reads a global aggregate of other readings than its own");
+        }
         if (value.fromCounts() && value.groups().input() instanceof Source.Readings readings) {
             WindowAggregate aggregate = value.groups().aggregates().get(value.aggregate());
             Expression filter =

@@ -35,9 +35,11 @@ final class Vertices {
 
     private final long windowSeconds;
     private final String suffix;
+    private final PlannedQuery.Inputs taskInputs;
 
     /** @param windowSeconds of the plan that will read them */
-    Vertices(long windowSeconds, String suffix) {
+    Vertices(long windowSeconds, String suffix, PlannedQuery.Inputs taskInputs) {
+        this.taskInputs = taskInputs;
         this.suffix = suffix;
         this.windowSeconds = windowSeconds;
     }
@@ -112,7 +114,8 @@ final class Vertices {
                 hint, spec, before.beside(), spec.output(), new Edge(before.asSource(), Routing.LOCAL, History.NONE));
     }
 
-    private Vertex rowsOf(TaskDefinition task, List<Integer> columns, StreamSchema output, int keptKey) {
+    private Vertex rowsOf(TaskDefinition bound, List<Integer> columns, StreamSchema output, int keptKey) {
+        TaskDefinition task = taskInputs.read(bound, columns);
         vertices.addAll(task.upstream().vertices());
         streams.addAll(task.upstream().streams());
         tasks.addAll(task.upstream().tasks());

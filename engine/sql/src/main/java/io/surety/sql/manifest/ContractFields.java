@@ -4,7 +4,6 @@ import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.Durations;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
-import io.surety.query.plan.GlobalAggregate;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -68,16 +67,7 @@ public final class ContractFields {
         if (contract.ceilingMs() > stream.schema().latenessMs()) {
             return;
         }
-        String need = null;
-        if (contract.rankError() == 0
-                && (contract.fallback() == null || contract.fallback().rankError() == 0)) {
-            need = "a rank_error";
-        } else if (task.plan().keyed() != null
-                || !task.plan().globals().stream().allMatch(GlobalAggregate::mayBeApproximate)) {
-            need = "a query of global quantiles only";
-        } else if (stream.maxRate() == 0) {
-            need = "a max_rate on the stream";
-        }
+        String need = task.lackToAnswerEarly(stream);
         if (need != null) {
             throw ceiling.error("can never be met: " + Durations.format(contract.ceilingMs())
                     + " is no longer than the lateness of stream " + stream.name() + " ("

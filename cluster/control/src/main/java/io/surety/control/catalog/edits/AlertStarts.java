@@ -20,7 +20,8 @@ final class AlertStarts {
         for (VertexEntry vertex : draft.map().vertices()) {
             AlertRule rule = vertex.alert();
             if (rule != null && vertex.start() != null && vertex.onset() == null) {
-                onsetOf(draft.map(), rule, vertex.start()).ifPresent(onset -> draft.put(vertex.withOnset(onset)));
+                onsetOf(draft.map(), vertex, rule, vertex.start())
+                        .ifPresent(onset -> draft.put(vertex.withOnset(onset)));
             }
         }
     }
@@ -39,9 +40,10 @@ final class AlertStarts {
                         .anyMatch(need -> need.vertexId() == earlier.id()));
     }
 
-    private static Optional<Onset> onsetOf(ClusterMap map, AlertRule rule, long start) {
+    private static Optional<Onset> onsetOf(ClusterMap map, VertexEntry vertex, AlertRule rule, long start) {
         List<TaskEntry> all = new Graph(map).revisionsOf(rule.task()).toList();
-        int place = all.stream().map(TaskEntry::revision).toList().indexOf(rule.revision());
+        int place =
+                all.stream().map(revision -> vertexOf(map, revision)).toList().indexOf(Optional.of(vertex));
         if (place < 0) {
             // Its revision has gone, but some reader's steps run beside its stream, which must go on closing.
             return Optional.of(new Onset(start, null));
@@ -63,13 +65,9 @@ final class AlertStarts {
     }
 
     private static Optional<VertexEntry> vertexOf(ClusterMap map, TaskEntry revision) {
-        return map.vertices().stream()
-                .filter(vertex -> {
-                    AlertRule rule = vertex.alert();
-                    return rule != null
-                            && rule.task().equals(revision.name())
-                            && rule.revision() == revision.revision();
-                })
-                .findFirst();
+        return new Graph(map)
+                .verticesOf(revision).stream()
+                        .filter(vertex -> vertex.alert() != null)
+                        .findFirst();
     }
 }

@@ -87,7 +87,7 @@ public final class CatalogEdits {
                 .filter(task -> before.task(task.name()).isEmpty())
                 .forEach(task -> applyTask(draft, manifest, task, arrivals));
         InnerEdits.addVertices(draft, inner.vertices());
-        RevisionEdits.requireReadable(draft);
+        Readers.requireShapes(draft, before);
         VertexStarts.startReady(draft);
         arriving.forEach(task -> RevisionEdits.settle(draft, task.name()));
         arrivals.requireFromsMet();
@@ -97,6 +97,11 @@ public final class CatalogEdits {
                 .filter(change -> change.action().equals("updated"))
                 .forEach(change -> InexactHistory.keepInheriting(
                         draft, draft.map().task(change.name()).orElseThrow()));
+        if (!arrivals.areAddedAgain()) {
+            // A switch may have been called off, so that an earlier revision serves on.
+            Readers.requireShapes(draft, before);
+            Readers.requireContracts(draft, before);
+        }
         ClusterMap after = draft.map();
         Capacity.requireRoomInMap(before, after);
         return new Applied(

@@ -19,8 +19,13 @@ import java.util.Map;
 final class InexactHistory {
     private static final long NEVER = Long.MIN_VALUE;
 
+    /** While an input may go on being approximate. */
+    static final long FOR_EVER = Long.MAX_VALUE;
+
+    private record Question(long taskId, long upTo) {}
+
     private final Graph graph;
-    private final Map<Long, Long> readByTask = new HashMap<>();
+    private final Map<Question, Long> readByTask = new HashMap<>();
 
     InexactHistory(ClusterMap map) {
         graph = new Graph(map);
@@ -28,12 +33,23 @@ final class InexactHistory {
 
     /** The last slide at which a task's window may hold such a result, or Long.MIN_VALUE. */
     long readThrough(TaskEntry task) {
-        Long through = readByTask.get(task.id());
+        return readThrough(task, task.bounds().end());
+    }
+
+    private long readThrough(TaskEntry task, long upTo) {
+        Question question = new Question(task.id(), upTo);
+        Long through = readByTask.get(question);
         if (through == null) {
-            long last =
-                    graph.tasksRead(task).stream().mapToLong(this::lastResultOf).reduce(NEVER, Math::max);
-            through = last == NEVER ? NEVER : GlobalWindow.lastHolding(task.plan(), last);
-            readByTask.put(task.id(), through);
+            // Tasks that read each other are refused only later.
+            readByTask.put(question, NEVER);
+            long last = graph.tasksRead(task).stream()
+                    .mapToLong(input ->
+                            lastResultOf(input, Math.min(upTo, input.bounds().end())))
+                    .reduce(NEVER, Math::max);
+            through = last == NEVER || last == FOR_EVER
+                    ? last
+                    : Math.min(upTo, GlobalWindow.lastHolding(task.plan(), last));
+            readByTask.put(question, through);
         }
         return through;
     }
@@ -45,7 +61,10 @@ final class InexactHistory {
             return;
         }
         long through = new InexactHistory(draft.map()).readThrough(task);
-        if (through > Math.max(task.start(), task.earlierContracts().getLast().through())) {
+        if (through != FOR_EVER
+                && through
+                        > Math.max(
+                                task.start(), task.earlierContracts().getLast().through())) {
             List<EarlierContract> earlier = new ArrayList<>(task.earlierContracts());
             earlier.add(new EarlierContract(through, inheriting(wanted)));
             draft.put(task.withDefinition(task.definition(), earlier));
@@ -70,14 +89,20 @@ final class InexactHistory {
         return earlier;
     }
 
-    private long lastResultOf(TaskEntry task) {
-        long own = approximateThrough(task.earlierContracts());
-        if (task.bounds().last() != null && task.definition().contract().allowsApproximation()) {
-            own = task.bounds().end();
+    /** The last of a revision's results, up to a slide, that may be approximate. */
+    private long lastResultOf(TaskEntry task, long upTo) {
+        List<EarlierContract> earlier = task.earlierContracts();
+        boolean underPresent = earlier.isEmpty() || upTo > earlier.getLast().through();
+        long own = underPresent && task.definition().contract().allowsApproximation()
+                ? upTo
+                : Math.min(upTo, approximateThrough(earlier));
+        boolean live = own == FOR_EVER
+                || (own != NEVER
+                        && graph.map().stream(task.streamId()).orElseThrow().hasCeilingAt(own));
+        long through = Math.max(live ? own : NEVER, readThrough(task, upTo));
+        if (through == FOR_EVER) {
+            return FOR_EVER;
         }
-        boolean live = own != NEVER
-                && graph.map().stream(task.streamId()).orElseThrow().hasCeilingAt(own);
-        long through = Math.min(task.bounds().end(), Math.max(live ? own : NEVER, readThrough(task)));
         return task.first() == null || through < task.first() ? NEVER : task.resultThrough(through);
     }
 

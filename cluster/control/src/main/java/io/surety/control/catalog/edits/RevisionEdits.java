@@ -17,10 +17,10 @@ import io.surety.protocol.SuretyException;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
-import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.ResultShape;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /** Takes a task from one of its {@link Revisions} to the next, as changes to a {@link Draft}. A refusal throws. */
 public final class RevisionEdits {
@@ -32,11 +32,21 @@ public final class RevisionEdits {
 
     private RevisionEdits() {}
 
-    /** Whether a definition is of a later revision than its task has. */
+    /** Whether a definition is of a later revision than its task has, or is a new plan for one that was planned wrongly. */
     static boolean revises(ClusterMap map, TaskDefinition wanted) {
         return map.task(wanted.name())
-                .filter(task -> task.revision() < wanted.revision())
+                .filter(task -> task.revision() < wanted.revision() || mends(task.definition(), wanted))
                 .isPresent();
+    }
+
+    private static boolean mends(TaskDefinition stored, TaskDefinition wanted) {
+        return stored.plan().fault() != null
+                && wanted.plan().fault() == null
+                && stored.revision() == wanted.revision()
+                && stored.sql().equals(wanted.sql())
+                && Objects.equals(stored.alert(), wanted.alert())
+                && !(stored.stream().equals(wanted.stream())
+                        && stored.plan().withFault(null).equals(wanted.plan()));
     }
 
     /** Whether a definition needs an entry of its own: it is of a new task, or of a later revision. */
@@ -77,7 +87,14 @@ public final class RevisionEdits {
             draft.put(present);
         }
         StreamEntry stream = streamOf(draft, present);
-        if (newest.first() != null && !stream.definition().wallClock()) {
+        Long from = newest.bounds().from();
+        if (newest.first() != null
+                && from != null
+                && present.wasPlannedWrongly()
+                && present.revision() == newest.revision()) {
+            // The wrong plan has been kept from deciding that result.
+            handOver(draft, present, newest, lastBefore(present, newest, from - 1));
+        } else if (newest.first() != null && !stream.definition().wallClock()) {
             long decided = draft.markOf(FeedId.globals(present.id())).safe();
             handOver(draft, present, newest, lastBefore(present, newest, Math.max(decided, draft.dueThrough(stream))));
         }
@@ -140,37 +157,6 @@ public final class RevisionEdits {
         InnerEdits.settle(draft);
         draft.record("gave up the results of " + revision.name() + " through revision " + revision.revision(), cause);
         return true;
-    }
-
-    /** Called once a manifest's tasks and vertices are in the draft, and before those start. */
-    static void requireReadable(Draft draft) {
-        Graph graph = new Graph(draft.map());
-        for (Revisions task : Revisions.allIn(graph.map())) {
-            if (task.newest().warmsUp()) {
-                graph.readersOf(Source.task(task.newest().name())).forEach(reader -> requireReadable(task, reader));
-            }
-        }
-    }
-
-    private static void requireReadable(Revisions task, TaskEntry reader) {
-        TaskEntry next = task.newest();
-        TaskEntry present = task.shown().getLast();
-        String pair = "revisions " + present.revision() + " and " + next.revision() + " of task " + next.name();
-        if (Upstream.isInner(reader.name())) {
-            return;
-        }
-        String who = reader.oneOff() ? "a one-off query" : "task " + reader.name();
-        if (!ResultShape.readAlike(present.plan(), next.plan())) {
-            throw CatalogEdits.conflict(who + " cannot read both " + pair + ": they differ in which columns repeat"
-                    + " another, or in which keys may be null or partition the rows. Add the reader once the revision"
-                    + " has taken over, or add the new SQL under a new name");
-        }
-        if (reader.first() == null
-                && !reader.definition().contract().inherits()
-                && present.definition().contract().allowsApproximation()) {
-            throw CatalogEdits.conflict(who + " would read " + pair + ", and the first may be approximate. Give it"
-                    + " `fallback: {inherit: true}`, or add it once the revision has taken over");
-        }
     }
 
     private static void requireCanFollow(Draft draft, Revisions task, TaskEntry present, TaskEntry revised) {

@@ -1,6 +1,5 @@
 package io.surety.control.catalog.edits;
 
-import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.GlobalWindow;
@@ -67,8 +66,11 @@ public final class Starts {
             after = Math.max(after, wholeAfter(stream, blocksFloor, keyed.longestWindowSeconds()));
         }
         after = Math.max(Math.max(after, task.warmsUp() ? after : task.shownAfter()), labelledAfter(draft, task));
+        after = Math.max(after, derivedAfter(draft, stream, task));
         if (!task.definition().contract().inherits() && !Upstream.isInner(task.name())) {
-            after = Math.max(after, new InexactHistory(draft.map()).readThrough(task));
+            long inexact = new InexactHistory(draft.map()).readThrough(task);
+            // To wait would not help, and Readers refuses such a task.
+            after = inexact == InexactHistory.FOR_EVER ? after : Math.max(after, inexact);
         }
         SequencedMap<Measure, Long> windows = new LinkedHashMap<>();
         GlobalWindow.allOf(task.plan()).forEach(window -> windows.merge(window.measure(), window.seconds(), Math::max));
@@ -108,36 +110,21 @@ public final class Starts {
     /** How far in the past a live task begins. */
     static long leadOf(Draft draft, TaskEntry task) {
         Long from = task.bounds().from();
-        long lead = draft.backfillSlides() + leadOfInner(draft.map(), task);
+        long lead = draft.backfillSlides();
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
         return from == null ? lead : Math.max(lead, stream.timetable().dueThrough(draft.clusterTimeMs()) - from + 1);
     }
 
-    /**
-     * How far in the past a live inner task begins, if readings are retained. Whatever reads its results starts at the
-     * second of them, so each level of a query would otherwise cost its task a result.
-     */
-    private static long leadOfInner(ClusterMap map, TaskEntry task) {
-        StreamDefinition stream = map.stream(task.streamId()).orElseThrow().definition();
-        String clock = stream.derivation() == null
-                ? stream.name()
-                : stream.derivation().clock();
-        if (!Upstream.isInner(task.name())
-                || map.stream(clock).orElseThrow().definition().retainMs() == 0) {
-            return 0;
+    /** A derived stream's floor may lie before its vertex's start, which is where its readings begin. */
+    private static long derivedAfter(Draft draft, StreamEntry stream, TaskEntry task) {
+        StreamDefinition.Derivation derivation = stream.definition().derivation();
+        if (derivation == null) {
+            return Long.MIN_VALUE;
         }
-        // Only a task on a derived stream can read another's results.
-        long levels = 1
-                + map.tasks().stream()
-                        .map(owner -> owner.definition().upstream().tasks())
-                        .filter(steps ->
-                                steps.stream().anyMatch(step -> step.name().equals(task.name())))
-                        .mapToLong(steps -> steps.stream()
-                                .filter(step -> Upstream.isInner(step.stream()))
-                                .count())
-                        .max()
-                        .orElse(0);
-        return levels * task.schedule().longestStepSeconds();
+        long began = Objects.requireNonNull(
+                draft.map().vertex(derivation.vertex()).orElseThrow().start());
+        long lacking = new Origins(draft.map()).lackingThrough(task);
+        return began > stream.origin() ? Math.max(lacking, GlobalWindow.lastHolding(task.plan(), began)) : lacking;
     }
 
     /** A label is made from those of all the results in its window, and these can expire before their rows do. */
@@ -146,8 +133,8 @@ public final class Starts {
         for (TaskEntry input : new Graph(draft.map()).tasksRead(task)) {
             Revisions revisions = Revisions.of(draft.map(), input);
             long expired = revisions.unreadableThrough(draft);
-            if (expired >= Objects.requireNonNull(revisions.first())) {
-                after = Math.max(after, GlobalWindow.lastHolding(task.plan(), expired));
+            if (expired != Long.MAX_VALUE && expired >= Objects.requireNonNull(revisions.first())) {
+                after = Math.max(after, GlobalWindow.lastHolding(task.plan(), input.resultThrough(expired)));
             }
         }
         return after;

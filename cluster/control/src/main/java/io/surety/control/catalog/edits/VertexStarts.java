@@ -5,6 +5,7 @@ import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.Graph;
+import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Revisions;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
@@ -45,14 +46,24 @@ public final class VertexStarts {
         if (vertex.start() == null || clock == null) {
             return false;
         }
-        long origin = map.stream(vertex.streamId()).orElseThrow().origin();
+        long origin = new Origins(map).of(vertex.vertex().asSource());
+        long floor = draft.markOf(FeedId.vertex(vertex.id(), 0)).floor();
+        // Counts begin with the slide before a first window. A task's rows are too far apart to wait for the next.
+        boolean ofResults = floor > origin && floor == vertex.start() && readsResults(map, vertex.vertex());
         Backups.inheritGaps(draft, stream);
         Starts.startAt(
                 draft,
                 stream.withTermsOf(leader),
                 new StreamEntry.Start(origin, draft.version(), clock.live()),
-                draft.markOf(FeedId.vertex(vertex.id(), 0)).floor());
+                ofResults ? floor - 1 : floor);
         return true;
+    }
+
+    private static boolean readsResults(ClusterMap map, Vertex vertex) {
+        Source first = vertex.inputs().getFirst().from();
+        return first.kind() == Source.Kind.VERTEX
+                ? readsResults(map, map.vertex(first.name()).orElseThrow().vertex())
+                : first.kind() == Source.Kind.TASK;
     }
 
     /** It begins as early as its inputs allow, but under a wall clock no earlier than its tasks' first windows. */
@@ -64,13 +75,26 @@ public final class VertexStarts {
             return false;
         }
         StreamEntry beside = graph.map().stream(entry.streamId()).orElseThrow();
-        long start = Math.max(draft.markOf(FeedId.blocks(beside.id(), 0)).floor(), earliestWanted(draft, entry));
+        long possible = vertex.readsBlocks()
+                ? draft.markOf(FeedId.blocks(beside.id(), 0)).floor()
+                : Math.max(new Origins(graph.map()).of(vertex.asSource()), ownedAfter(beside));
+        long start = Math.max(possible, earliestWanted(draft, entry));
         for (Edge edge : vertex.inputs()) {
             start = Math.max(start, earliestOver(draft, edge));
         }
         draft.put(entry.startingAfter(start));
         draft.advanceMark(FeedId.vertex(entry.id(), 0), start, start);
         return true;
+    }
+
+    /** A vertex makes each slide at the partitions that own it, and those that were split go in time. */
+    private static long ownedAfter(StreamEntry stream) {
+        return stream.partitions().stream()
+                .filter(child -> child.parent() != null
+                        && stream.partition(child.parent().number()).isEmpty())
+                .mapToLong(PartitionEntry::after)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** No vertex that starts from now on begins before this slide. Long.MIN_VALUE if it is to read all that there is. */
@@ -96,17 +120,17 @@ public final class VertexStarts {
         return from == null ? Long.MIN_VALUE : from - 1 - GlobalWindow.longestSeconds(task.plan());
     }
 
-    /** Nothing precedes a stream's origin, so a source that has everything since then holds no start back. */
+    /** Nothing precedes its origin, so a source that has everything since then holds no start back. */
     private static long earliestOver(Draft draft, Edge edge) {
         ClusterMap map = draft.map();
-        FeedId feed = map.feedOf(edge.from());
-        long floor = draft.markOf(feed).floor();
-        long origin = map.streamOf(feed).orElseThrow().origin();
+        long origin = new Origins(map).of(edge.from());
         if (edge.from().kind() == Source.Kind.TASK) {
             Revisions task = Revisions.named(map, edge.from().name()).orElseThrow();
-            long unreadable = task.unreadableThrough(draft);
-            return unreadable < task.newest().resultAfter(origin) ? Long.MIN_VALUE : unreadable;
+            // It has no rows between its results.
+            long lacked = task.newest().resultThrough(task.unreadableThrough(draft));
+            return lacked <= origin ? Long.MIN_VALUE : lacked;
         }
+        long floor = draft.markOf(map.feedOf(edge.from())).floor();
         return floor <= origin ? Long.MIN_VALUE : edge.history().firstPosition(floor);
     }
 }
