@@ -102,6 +102,7 @@ public final class Benchmark {
             site.localCluster().ifPresent(cluster -> report.put("disk_mb", cluster.diskBytes() / 1e6, 0));
             report.put("refused", session.tally().refusedInAll());
             report.put("refused_on_time", session.tally().refusedOnTime());
+            report.put("refused_offered_on_time", session.tally().refusedOfferedOnTime());
             progress.accept("in all, " + session.tally() + "; not yet checked: " + report);
             site.close();
             Findings findings = session.check(lastEnd);

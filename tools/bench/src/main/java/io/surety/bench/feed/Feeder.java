@@ -26,8 +26,12 @@ public final class Feeder implements AutoCloseable {
     /** Hears of each parcel's verdicts, on any thread. */
     @FunctionalInterface
     public interface Listener {
-        /** The delay runs from the due time if the stream is live, and from the send under a manual clock. */
-        void answered(Parcel parcel, Verdicts verdicts, long delayMs);
+        /**
+         * Both times run from the due time if the stream is live, and from the send under a manual clock.
+         *
+         * @param offerDelayMs until the sink was offered it
+         */
+        void answered(Parcel parcel, Verdicts verdicts, long offerDelayMs, long delayMs);
     }
 
     /** Sets the stream's manual clock. */
@@ -151,10 +155,11 @@ public final class Feeder implements AutoCloseable {
                 settle(parcel, null);
                 continue;
             }
+            long offerDelayMs = System.currentTimeMillis() - sinceMs;
             var _ = sink.send(batch, plugs)
                     .thenAccept(verdicts -> {
                         long delayMs = System.currentTimeMillis() - sinceMs;
-                        listeners.forEach(listener -> listener.answered(parcel, verdicts, delayMs));
+                        listeners.forEach(listener -> listener.answered(parcel, verdicts, offerDelayMs, delayMs));
                     })
                     .whenComplete((_, error) -> settle(parcel, error));
         }

@@ -57,7 +57,7 @@ public final class Ledger implements Feeder.Listener, SavedLoads {
     }
 
     @Override
-    public synchronized void answered(Parcel parcel, Verdicts verdicts, long delayMs) {
+    public synchronized void answered(Parcel parcel, Verdicts verdicts, long offerDelayMs, long delayMs) {
         BitSet refusedRows = new BitSet(0);
         for (Verdicts.Run run : verdicts.runs()) {
             if (run.verdict().refused()) {

@@ -16,13 +16,14 @@ public final class Tally implements Feeder.Listener {
     private final Map<Long, Long> savedAtMs = new TreeMap<>();
     private long saved;
     private long refusedOnTime;
+    private long refusedOfferedOnTime;
 
     public Tally(long latenessMs) {
         this.latenessMs = latenessMs;
     }
 
     @Override
-    public synchronized void answered(Parcel parcel, Verdicts verdicts, long delayMs) {
+    public synchronized void answered(Parcel parcel, Verdicts verdicts, long offerDelayMs, long delayMs) {
         long refusedRows = 0;
         for (Verdicts.Run run : verdicts.runs()) {
             if (run.verdict().refused()) {
@@ -34,7 +35,9 @@ public final class Tally implements Feeder.Listener {
         if (!parcel.resend()) {
             // A first send's duplicate was saved by an attempt whose reply was lost.
             saved += verdicts.rows() - refusedRows;
-            boolean onTime = parcel.dueMs() <= parcel.second() * 1000 + latenessMs;
+            long lastOnTimeMs = parcel.second() * 1000 + latenessMs;
+            boolean onTime = parcel.dueMs() <= lastOnTimeMs;
+            refusedOfferedOnTime += parcel.dueMs() + offerDelayMs <= lastOnTimeMs ? refusedRows : 0;
             refusedOnTime += onTime ? refusedRows : 0;
             if (onTime) {
                 savedAtMs.put(parcel.second(), System.currentTimeMillis());
@@ -58,6 +61,11 @@ public final class Tally implements Feeder.Listener {
     /** Readings that were refused though first due a second or more before their close. */
     public synchronized long refusedOnTime() {
         return refusedOnTime;
+    }
+
+    /** Those of them that were also offered by then. The others may be the sender's own fault. */
+    public synchronized long refusedOfferedOnTime() {
+        return refusedOfferedOnTime;
     }
 
     /** By second, when the last verdict came for readings that were on time. */

@@ -65,6 +65,7 @@ public final class Merge {
         report.put("resident_mb", sum(ShardRecord.Outcome::residentBytes) / 1e6, 0);
         report.put("refused", sum(ShardRecord.Outcome::refused), 0);
         report.put("refused_on_time", sum(ShardRecord.Outcome::refusedOnTime), 0);
+        report.put("refused_offered_on_time", sum(ShardRecord.Outcome::refusedOfferedOnTime), 0);
         shards.stream()
                 .flatMap(shard -> shard.outcome().problems().stream()
                         .map(problem -> "WRONG: shard " + shard.shard() + ": " + problem))

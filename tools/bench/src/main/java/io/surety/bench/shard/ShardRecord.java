@@ -60,6 +60,7 @@ public record ShardRecord(
             boolean finished,
             long refused,
             long refusedOnTime,
+            long refusedOfferedOnTime,
             int meteredNodes,
             double residentBytes,
             int homesChecked,

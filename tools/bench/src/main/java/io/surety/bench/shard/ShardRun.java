@@ -193,6 +193,7 @@ public final class ShardRun {
                 finished,
                 tally.refused().values().stream().reduce(0L, Long::sum),
                 tally.refusedOnTime(),
+                tally.refusedOfferedOnTime(),
                 meteredUrls.size(),
                 usage.residentBytes(),
                 finished ? Math.ceilDiv(trace.homeCount(), plan.homeStep()) : 0,

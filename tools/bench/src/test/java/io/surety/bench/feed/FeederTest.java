@@ -11,6 +11,7 @@ import io.surety.protocol.Verdicts;
 import io.surety.reference.FleetWindow;
 import io.surety.reference.Reading;
 import io.surety.reference.StreamModel;
+import io.surety.workload.Parcel;
 import io.surety.workload.PlugStream;
 import io.surety.workload.Profile;
 import io.surety.workload.Schedule;
@@ -94,6 +95,17 @@ class FeederTest {
         if (profile == Profile.OUTAGE) {
             assertThat(tally.refused()).containsKey(Verdict.LATE);
         }
+    }
+
+    @Test
+    void refusalsAreCountedByWhenTheyWereDueAndByWhenTheyWereOffered() {
+        Verdicts late = new Verdicts(10, List.of(new Verdicts.Run(0, 9, Verdict.LATE, "")));
+        Parcel parcel = new Parcel(START, 0, 10, START * 1000 + 500, false);
+        tally.answered(parcel, late, 4_500, 9_000);
+        tally.answered(parcel, late, 4_501, 9_000);
+
+        assertThat(tally.refusedOnTime()).isEqualTo(20);
+        assertThat(tally.refusedOfferedOnTime()).isEqualTo(10);
     }
 
     @Test

@@ -116,7 +116,7 @@ class MergeTest {
                 refused ? Map.of(REFUSED, new byte[] {-1}) : Map.of(),
                 Map.of(7L, 10L),
                 Map.of(),
-                new ShardRecord.Outcome(finished, 0, 0, 1, 0, 20, 0, List.of()));
+                new ShardRecord.Outcome(finished, 0, 0, 0, 1, 0, 20, 0, List.of()));
     }
 
     private ShardRecord.Followed followed(Task task, long delayMicros) {
