@@ -16,6 +16,9 @@ public record Verdicts(int rows, List<Run> runs) {
     /** How the detail of a forgotten row ends. */
     public static final String MAY_HAVE_COUNTED = "so an earlier send may have counted";
 
+    /** Ends the detail of an overload that came once a batch's rows had been judged. Any other saves nothing. */
+    public static final String PARTLY_SAVED = "some of the batch's rows may have been saved";
+
     private static final int FORMAT_VERSION = 1;
     private static final Verdict[] BY_ORDINAL = Verdict.values();
 

@@ -20,7 +20,7 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 
 /** One socket, with a thread for each direction, so that nobody else ever waits for it. */
-final class Connection {
+final class Connection implements Host.Wire {
     private final Socket socket = new Socket();
     // Bounded by the writers' pending bytes, and by the link closing a connection that stays silent.
     private final BlockingQueue<Frame> outbox = new LinkedBlockingQueue<>();
@@ -40,11 +40,13 @@ final class Connection {
         writer = Thread.ofPlatform().daemon().name("surety-client-out").start(this::connectAndWrite);
     }
 
-    void send(Frame frame) {
+    @Override
+    public void send(Frame frame) {
         outbox.add(frame);
     }
 
-    void close() {
+    @Override
+    public void close() {
         writer.interrupt();
         try {
             socket.close();

@@ -43,7 +43,7 @@ final class Dispatcher {
     private Map<Integer, HashRange> routed = Map.of();
     private long refreshedNs;
     /** In real time, as notices lapse in it. */
-    private long noticedNs = System.nanoTime();
+    private long noticedNs;
     /** The node that was last asked for the route, until it has given one. */
     private @Nullable NodeLink asked;
 
@@ -84,8 +84,8 @@ final class Dispatcher {
 
     /** One slow partition can fill the room. The program's readings then wait for all, while the other lanes look idle. */
     private void sayIfSenderLags() {
-        if (System.nanoTime() - noticedNs >= Notices.INTERVAL_NS && outbox.senderLagNs() >= Notices.HELD_UP_NS) {
-            noticedNs = System.nanoTime();
+        if (nodes.host().nowNs() - noticedNs >= Notices.INTERVAL_NS && outbox.senderLagNs() >= Notices.HELD_UP_NS) {
+            noticedNs = nodes.host().nowNs();
             notices.heldUp(nodes.best(List.of()), Message.Waiting.EVERY_PARTITION, outbox.unansweredSlides());
         }
     }

@@ -22,6 +22,7 @@ final class Horizon {
     private static final long CLOCK_SLACK_MS = 2_000;
 
     private final boolean leased;
+    private final Host host;
     private volatile Seen offered = NOTHING;
     private volatile Seen inUse = NOTHING;
     private long requests;
@@ -32,7 +33,8 @@ final class Horizon {
     private long leastRememberMs = Long.MAX_VALUE;
 
     /** @param leased whether a sighting is used only after {@link #renewIf} */
-    Horizon(boolean leased) {
+    Horizon(boolean leased, Host host) {
+        this.host = host;
         this.leased = leased;
     }
 
@@ -100,7 +102,7 @@ final class Horizon {
         // An earlier sighting must not pass for the very latest.
         if (request > answered && (latest || sighting.clockMs() >= last.sighting.clockMs())) {
             answered = request;
-            answeredAtNs = System.nanoTime();
+            answeredAtNs = host.nowNs();
             long lastTimeMs = Math.min(sighting.clockMs(), Long.MAX_VALUE - aheadMs) + aheadMs;
             offer(new Seen(
                     sighting,

@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +103,7 @@ final class Lane {
     private final LearnedIds ids;
     private final Horizon horizon;
     private final Nodes nodes;
+    private final Host host;
     private final Notices notices;
     private final ClientOptions options;
     private final List<Flight> flights = new ArrayList<>();
@@ -122,13 +122,10 @@ final class Lane {
     private long landedNs;
     private boolean stalled;
 
-    /** Whether it has yet to get an answer in good time. */
-    private boolean cold = true;
-
-    /** In real time, as notices lapse in it. */
-    private long nextNoticeNs = System.nanoTime();
-
+    // In real time, since seconds close in it.
+    private long nextNoticeNs;
     private long nextBatchNs;
+
     private int ticksABatch = 1;
     private boolean foundNothing;
     private long backoffNs;
@@ -151,6 +148,7 @@ final class Lane {
         this.ids = ids;
         this.horizon = horizon;
         this.nodes = nodes;
+        this.host = nodes.host();
         this.notices = notices;
         this.options = options;
         this.leader = target.leader();
@@ -174,8 +172,8 @@ final class Lane {
                     + options.giveUpAfter().toSeconds() + " s, so its readings may or may not be saved: "
                     + lastFailure));
         }
-        if (isHeldUp() && System.nanoTime() - nextNoticeNs >= 0) {
-            nextNoticeNs = System.nanoTime() + Notices.INTERVAL_NS;
+        if (isHeldUp() && host.nowNs() >= nextNoticeNs) {
+            nextNoticeNs = host.nowNs() + Notices.INTERVAL_NS;
             sayWhatWaits();
             if (Math.min(waitedNs(), nowNs - landedNs) >= Notices.HELD_UP_NS) {
                 stalled = true;
@@ -199,40 +197,41 @@ final class Lane {
         }
         predecessors.removeIf(Lane::drained);
         while (predecessors.isEmpty() && flights.size() < options.batchesInFlight() && rowsOut() < windowRows) {
-            Outgoing batch = outbox.take(partition, nowNs >= nextBatchNs, flights.isEmpty());
+            Outgoing batch = outbox.take(partition, host.nowNs() >= nextBatchNs, flights.isEmpty());
             if (batch == null) {
                 foundNothing = true;
                 caughtUpNs = nowNs;
                 break;
             }
             flights.add(new Flight(batch, charged(batch, ids.encode(batch, partition)), nowNs, horizon.nextRequest()));
-            nextBatchNs = nextTickNs(nowNs);
+            nextBatchNs = nextTickNs(host.nowNs());
             send(flights.getLast());
         }
     }
 
     /** Whether it has nothing to do until its next tick, unless it is {@link #stir stirred}. */
     boolean onlyAwaitsTick() {
-        return foundNothing && flights.isEmpty() && nodes.nowNs() < nextBatchNs;
+        return foundNothing && flights.isEmpty() && host.nowNs() < nextBatchNs;
     }
 
     void stir() {
         foundNothing = false;
     }
 
-    /**
-     * The loop's clock leaves out pauses, and so nearly stands still in a process that is short of CPU. A partition cannot
-     * miss a sender that it has not heard from, so a cold lane goes by real time too.
-     */
     private boolean isHeldUp() {
         if (!flights.isEmpty() && Math.max(waitedNs(), nodes.nowNs() - caughtUpNs) >= Notices.HELD_UP_NS) {
             return true;
         }
-        return cold && isOverdue(flights.isEmpty() ? outbox.nextUnsent(partition) : flights.getFirst().batch);
+        return isOverdue(flights.isEmpty() ? outbox.nextUnsent(partition) : flights.getFirst().batch);
     }
 
+    /**
+     * By real time, since the loop's clock nearly stands still in a process that is short of CPU. Such a process must also speak
+     * early: a later notice would take it one turn to give, and its socket's thread another to send.
+     */
     private boolean isOverdue(@Nullable Outgoing batch) {
-        return batch != null && System.nanoTime() - batch.openedNs - intervalNs() >= Notices.HELD_UP_NS;
+        return batch != null
+                && host.nowNs() - batch.openedNs + 2 * nodes.likelyGapNs() - Notices.HELD_UP_NS >= intervalNs();
     }
 
     /** A queued batch may have older readings than those in flight. */
@@ -393,7 +392,6 @@ final class Lane {
             if (nodes.nowNs() >= avoidedUntilNs) {
                 avoided.clear();
             }
-            cold = cold && isOverdue(flight.batch);
             backoffNs = 0;
             setWindow(windowRows + flight.batch.size());
             if (doubtful.stream().anyMatch(Verdicts.Run::forgotten)) {
@@ -419,7 +417,7 @@ final class Lane {
     }
 
     private static boolean savesNothing(Message.Failure failure) {
-        return failure.code() == ErrorCode.OVERLOADED
+        return (failure.code() == ErrorCode.OVERLOADED && !failure.detail().endsWith(Verdicts.PARTLY_SAVED))
                 || failure.code() == ErrorCode.MISDIRECTED
                 || (failure.code() == ErrorCode.STALE_IDS && !failure.detail().endsWith(Verdicts.MAY_HAVE_COUNTED));
     }
@@ -454,7 +452,7 @@ final class Lane {
             backoffNs = Math.clamp(
                     2 * backoffNs, FIRST_BACKOFF_NS, overloaded ? OVERLOADED_BACKOFF_NS : UNAVAILABLE_BACKOFF_NS);
             backoffUntilNs = nowNs
-                    + ThreadLocalRandom.current().nextLong(backoffNs / 2, backoffNs)
+                    + host.random().nextLong(backoffNs / 2, backoffNs)
                     + BACKOFF_NS_A_ROW * flight.batch.size();
         }
         lastFailure = failure.detail();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeLink {
     private static final long BUSY_PING_NS = Duration.ofMillis(50).toNanos();
     private static final long IDLE_PING_NS = Duration.ofSeconds(1).toNanos();
-    private static final long RECONNECT_NS = Duration.ofMillis(250).toNanos();
+    static final long RECONNECT_NS = Duration.ofMillis(250).toNanos();
     // TCP backs off for ever longer on a cut link. A fresh connection notices sooner that it has healed.
     private static final int SILENCES_BEFORE_CLOSING = 15;
     private static final long NEVER = -1;
@@ -33,6 +33,7 @@ final class NodeLink {
 
     private final String name;
     private final InetSocketAddress address;
+    private final Host host;
     private final Executor loop;
     private final long silenceNs;
     private final Credentials credentials;
@@ -41,7 +42,7 @@ final class NodeLink {
     /** The frames of one turn of the loop leave together, so that they share the nodes' wake-ups, messages and forced writes. */
     private final List<Frame> unsent = new ArrayList<>();
 
-    private @Nullable Connection connection;
+    private Host.@Nullable Wire connection;
     private long generation;
     private long lastRequestId = Frame.NO_REQUEST;
     private long nowNs;
@@ -51,7 +52,8 @@ final class NodeLink {
     private long judgedNs = NEVER;
     private long foreignTo = NEVER;
 
-    NodeLink(String name, Executor loop, ClientOptions options, long nowNs) {
+    NodeLink(String name, Host host, Executor loop, ClientOptions options, long nowNs) {
+        this.host = host;
         this.name = name;
         this.address = parse(name);
         this.loop = loop;
@@ -75,6 +77,17 @@ final class NodeLink {
     /** False from when the node breaks its connection or falls silent until it is heard again. */
     boolean alive() {
         return brokenNs == NEVER && silentNs() < silenceNs;
+    }
+
+    boolean isBroken() {
+        return brokenNs != NEVER;
+    }
+
+    /** Connects, if it has never done so. */
+    void probe() {
+        if (connection == null && !isBroken()) {
+            ping();
+        }
     }
 
     /** When the node last returned verdicts, which shows that it was with the majority then. */
@@ -139,7 +152,7 @@ final class NodeLink {
     private void send(Frame frame) {
         if (connection == null) {
             long opened = generation;
-            connection = new Connection(
+            connection = host.connect(
                     address,
                     credentials,
                     reply -> whileCurrent(opened, () -> receive(reply)),

@@ -8,11 +8,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster that the client belongs to, the nodes by which it may reach it, and its clock. Owned by the client's loop. */
@@ -21,12 +20,18 @@ final class Nodes {
     /** Never forgotten: they may be the only way in, as a proxy's address is. */
     private final List<String> seeds;
 
+    private final NoticeLinks noticeLinks;
+    private final Turns turns;
+    private final Host host;
     private final Executor loop;
     private final ClientOptions options;
     private long cluster = ScopedId.ANY_CLUSTER;
-    private long nowNs;
+    private Set<String> members = Set.of();
 
-    Nodes(List<String> seeds, Executor loop, ClientOptions options) {
+    Nodes(List<String> seeds, Host host, Executor loop, ClientOptions options) {
+        this.host = host;
+        turns = new Turns(host.nowNs());
+        noticeLinks = new NoticeLinks(this::newLink, this::probe, host.random().nextInt());
         this.loop = loop;
         this.options = options;
         this.seeds = List.copyOf(seeds);
@@ -35,12 +40,38 @@ final class Nodes {
 
     /** Time as the loop has seen it pass: a pause of this process is left out, so it is not blamed on the nodes. */
     long nowNs() {
-        return nowNs;
+        return turns.runNs();
     }
 
-    void tick(long elapsedNs) {
-        nowNs += elapsedNs;
-        links.values().forEach(link -> link.tick(nowNs));
+    Host host() {
+        return host;
+    }
+
+    /** How long the loop's next turn may be in coming, in a process that is short of CPU. */
+    long likelyGapNs() {
+        return turns.likelyGapNs();
+    }
+
+    void tick() {
+        turns.begin(host.nowNs());
+        links.values().forEach(link -> link.tick(nowNs()));
+        noticeLinks.tick(nowNs(), this::fitForNotices);
+    }
+
+    /** A seed that is no member may be another name for one, so it serves only if no member does. */
+    private List<String> fitForNotices() {
+        List<String> usable =
+                links.values().stream().filter(this::usable).map(NodeLink::name).toList();
+        List<String> own = usable.stream().filter(members::contains).toList();
+        return own.isEmpty() && !members.isEmpty() ? usable : own;
+    }
+
+    /** A node that has never been tried passes for alive. */
+    private void probe(String address) {
+        NodeLink link = links.get(address);
+        if (link != null) {
+            link.probe();
+        }
     }
 
     /** Takes the nodes of a route, and says yes, unless it is another cluster's. The first route decides the cluster. */
@@ -51,7 +82,7 @@ final class Nodes {
         }
         cluster = ScopedId.mark(route.id());
         learn(route.nodes());
-        Set<String> members = Set.copyOf(route.nodes());
+        members = Set.copyOf(route.nodes());
         for (NodeLink link : List.copyOf(links.values())) {
             if (members.contains(link.name())) {
                 continue;
@@ -62,6 +93,7 @@ final class Nodes {
             } else {
                 links.remove(link.name());
                 link.close("it has left the cluster");
+                noticeLinks.drop(link.name());
             }
         }
         return true;
@@ -89,7 +121,11 @@ final class Nodes {
     }
 
     private void learn(Collection<String> addresses) {
-        addresses.forEach(address -> links.computeIfAbsent(address, _ -> new NodeLink(address, loop, options, nowNs)));
+        addresses.forEach(address -> links.computeIfAbsent(address, this::newLink));
+    }
+
+    private NodeLink newLink(String address) {
+        return new NodeLink(address, host, loop, options, nowNs());
     }
 
     /** The node at this address, if it is known and alive. */
@@ -129,15 +165,27 @@ final class Nodes {
         return List.copyOf(links.values()).get(turn % links.size());
     }
 
-    /** The node whose turn it is hears the notice too, since the first may be the hold-up, and may still answer pings. */
-    void tell(@Nullable NodeLink first, int turn, Message.Waiting notice) {
-        Stream.of(first, inTurn(turn))
-                .filter(Objects::nonNull)
-                .distinct()
-                .forEach(told -> told.request(notice, _ -> {}));
+    /**
+     * Gives a notice on the {@link NoticeLinks}, to one node, and to the other live node whose turn it is. Any of them may be stuck or
+     * cut off from its peers, and still answer pings.
+     */
+    void tell(@Nullable NodeLink first, long turn, Message.Waiting notice) {
+        Map<String, NodeLink> told = new LinkedHashMap<>();
+        noticeLinks.all().forEach(link -> told.put(link.name(), link));
+        if (first != null) {
+            told.putIfAbsent(first.name(), first);
+        }
+        List<NodeLink> others = links.values().stream()
+                .filter(link -> usable(link) && !told.containsKey(link.name()))
+                .toList();
+        told.values().forEach(link -> link.request(notice, _ -> {}));
+        if (!others.isEmpty()) {
+            others.get(Math.floorMod(turn, others.size())).request(notice, _ -> {});
+        }
     }
 
     void close() {
         links.values().forEach(link -> link.close("the client was closed"));
+        noticeLinks.close();
     }
 }

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,26 +29,24 @@ final class Notices {
     private final Outbox outbox;
     private final Horizon horizon;
     private final Nodes nodes;
+    private final Host host;
 
     /** Those that may be waiting for this writer. */
     private final Set<Integer> partitions = new HashSet<>();
 
-    private long id = drawId();
+    private long id;
     private long latenessMs;
     private long heldUpAtNs;
     private long toldAtNs;
     private long toldSecond = Long.MIN_VALUE;
-    private int turn;
-
-    /** Whether it has been unknown, at some time in this spell, how far behind the program is. */
-    private boolean programMayLag;
 
     Notices(long streamId, Outbox outbox, Horizon horizon, Nodes nodes) {
         this.streamId = streamId;
         this.outbox = outbox;
         this.horizon = horizon;
         this.nodes = nodes;
-        toldAtNs = nodes.nowNs();
+        host = nodes.host();
+        id = drawId();
     }
 
     /** Batches carry it, since a node gives notice of those that it keeps waiting or turns away. */
@@ -63,11 +60,11 @@ final class Notices {
 
     void heldUp(@Nullable NodeLink first, int partition, List<Long> slides) {
         mayBeAwaitedAt(partition);
-        nodes.tell(first, turn++, new Message.Waiting(streamId, partition, slides, new HoldUp(id, passedMs())));
+        nodes.tell(first, turnOf(partition), new Message.Waiting(streamId, partition, slides, new HoldUp(id, passedMs())));
     }
 
     void mayBeAwaitedAt(int partition) {
-        heldUpAtNs = nodes.nowNs();
+        heldUpAtNs = host.nowNs();
         if (partitions.add(partition)) {
             toldSecond = Long.MIN_VALUE;
         }
@@ -75,18 +72,18 @@ final class Notices {
 
     /** Call it often. */
     void tellProgress() {
-        long nowNs = nodes.nowNs();
+        long nowNs = host.nowNs();
         if (partitions.isEmpty() || nowNs - toldAtNs < LEAST_GAP_NS) {
             return;
         }
         long passedMs = passedMs();
         long second = Math.floorDiv(Math.max(0, passedMs) - latenessMs, 1000);
-        boolean caughtUp = passedMs > horizon.clockMsAt(System.nanoTime()) && nowNs - heldUpAtNs >= HELD_UP_NS;
+        boolean caughtUp = passedMs > horizon.clockMsAt(nowNs) && nowNs - heldUpAtNs >= HELD_UP_NS;
         if (caughtUp || nowNs - heldUpAtNs >= LAPSES_NS) {
             tellAll(HoldUp.ended(id));
             partitions.clear();
             id = drawId();
-            programMayLag = false;
+            outbox.spellEnded();
         } else if (second > toldSecond && passedMs != Long.MIN_VALUE) {
             toldSecond = second;
             tellAll(new HoldUp(id, passedMs));
@@ -94,32 +91,28 @@ final class Notices {
     }
 
     private void tellAll(HoldUp holdUp) {
-        toldAtNs = nodes.nowNs();
+        toldAtNs = host.nowNs();
         int every = Message.Waiting.EVERY_PARTITION;
         for (int partition : partitions.contains(every) ? Set.of(every) : partitions) {
-            nodes.tell(nodes.best(List.of()), turn++, new Message.Waiting(streamId, partition, List.of(), holdUp));
+            nodes.tell(nodes.best(List.of()), turnOf(partition), new Message.Waiting(streamId, partition, List.of(), holdUp));
         }
     }
 
     /** What is offered just before its second is due gets no wait, as it would get no notice in time if it were alone. */
     private long passedMs() {
-        programMayLag |= outbox.programMayBeWaiting() || keptBackMayBeDue();
-        Position oldest = outbox.oldestUnanswered();
+        Position oldest = outbox.oldestUnanswered(latenessMs);
         long reachedMs = Math.min(horizon.clockMsAt(oldest.offeredNs()), oldest.newestMs());
-        return programMayLag || reachedMs == Long.MIN_VALUE
+        return reachedMs == Long.MIN_VALUE
                 ? Long.MIN_VALUE
                 : reachedMs + Math.min(HELD_UP_NS / 1_000_000, latenessMs / 10);
     }
 
-    /**
-     * A thread that goes on sending may yet keep one source's readings back until its last have verdicts. Those were taken
-     * during the wait, so they come due only if it lasts about the lateness.
-     */
-    private boolean keptBackMayBeDue() {
-        return outbox.longestWaitNs() >= Math.max(HELD_UP_NS, latenessMs * 1_000_000 - HELD_UP_NS);
+    /** Each partition's notices go round all the nodes, however many partitions there are. */
+    private long turnOf(int partition) {
+        return host.nowNs() / INTERVAL_NS + partition;
     }
 
-    private static long drawId() {
-        return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    private long drawId() {
+        return host.random().nextLong(1, Long.MAX_VALUE);
     }
 }

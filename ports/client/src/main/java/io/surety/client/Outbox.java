@@ -37,6 +37,8 @@ final class Outbox {
 
     private record Layout(Routing routing, List<Backlog> byRange) {}
 
+    private record HeldBack(ReadingBatch readings, Position position) {}
+
     /** A partition's unsent batches. */
     private static final class Backlog {
         final int partition;
@@ -60,12 +62,12 @@ final class Outbox {
     private final long spareRows;
 
     private final SendRoom room;
-    private final SenderLag lag = new SenderLag(System.nanoTime());
-
-    private final Offerers offerers = new Offerers();
+    private final Host host;
+    private final long batchIntervalNs;
+    private final Program program;
 
     /** The sends that are waiting for room. */
-    private final List<ReadingBatch> heldBack = new ArrayList<>();
+    private final List<HeldBack> heldBack = new ArrayList<>();
     /** By partition number. */
     private final Map<Integer, Backlog> unsent = new HashMap<>();
 
@@ -82,10 +84,16 @@ final class Outbox {
     private @Nullable CompletableFuture<Void> unreported;
 
     private volatile Layout layout;
-    private long newestMs = Long.MIN_VALUE;
     private boolean closed;
 
     Outbox(StreamRoute route, ClientOptions options, Callbacks callbacks) {
+        this(route, options, callbacks, Host.real());
+    }
+
+    Outbox(StreamRoute route, ClientOptions options, Callbacks callbacks, Host host) {
+        this.host = host;
+        this.batchIntervalNs = Waits.toNanos(options.batchInterval());
+        this.program = new Program(route.schema(), host);
         this.schema = route.schema();
         this.callbacks = callbacks;
         this.maxBatchRows = Frame.maxRows(schema);
@@ -134,48 +142,30 @@ final class Outbox {
 
     /** How far the program is behind for having waited for room. */
     synchronized long senderLagNs() {
-        return lag.ns(System.nanoTime());
+        return program.roomLag().ns(host.nowNs());
     }
 
-    /** Where the program stood when it offered the oldest reading that has no verdict, or where it stands now. */
-    synchronized Position oldestUnanswered() {
-        return unanswered.stream().map(batch -> batch.position).reduce(position(), Position::earliest);
+    /**
+     * Where the program stood when it offered the oldest reading that has no verdict, or where it stands now. Call it often in a spell
+     * of being held up.
+     */
+    synchronized Position oldestUnanswered(long latenessMs) {
+        long nowNs = host.nowNs();
+        Position oldest = Stream.concat(
+                        unanswered.stream().map(batch -> batch.position),
+                        heldBack.stream().map(HeldBack::position))
+                .reduce(program.position(nowNs), Position::earliest);
+        program.review(nowNs, oldest, latenessMs);
+        return oldest.earliest(program.position(nowNs));
     }
 
-    /** For how long the oldest reading with no verdict has waited. */
-    synchronized long longestWaitNs() {
-        return unanswered.isEmpty() ? 0 : System.nanoTime() - unanswered.getFirst().openedNs;
-    }
-
-    /** Whether some thread of the program may have stopped to wait for a verdict. */
-    synchronized boolean programMayBeWaiting() {
-        forgetAnsweredOfferers();
-        return offerers.anyMayBeWaiting(System.nanoTime());
-    }
-
-    private void forgetAnsweredOfferers() {
-        offerers.answeredBefore(unanswered.isEmpty() ? System.nanoTime() + 1 : unanswered.getFirst().openedNs);
-    }
-
-    private Position position() {
-        long nowNs = System.nanoTime();
-        return new Position(nowNs - lag.ns(nowNs), newestMs);
-    }
-
-    /** By three rows, and never by a second that is yet to come, since a device's clock may be ahead. */
-    private void noteReached(ReadingBatch batch) {
-        if (batch.size() > 0) {
-            long[] timesMs = batch.longs(schema.timeColumn());
-            long timeMs = Math.min(Math.min(timesMs[0], timesMs[batch.size() / 2]), timesMs[batch.size() - 1]);
-            if (StreamSchema.slideOf(timeMs) <= StreamSchema.slideOf(System.currentTimeMillis())) {
-                newestMs = Math.max(newestMs, timeMs);
-            }
-        }
+    synchronized void spellEnded() {
+        program.spellEnded();
     }
 
     /** Those of all the readings that it has been offered and that have no verdict. */
     synchronized List<Long> unansweredSlides() {
-        return slidesOf(Stream.concat(unanswered.stream().map(batch -> batch.readings), heldBack.stream()));
+        return slidesOf(Stream.concat(unanswered.stream().map(batch -> batch.readings), heldBack.stream().map(HeldBack::readings)));
     }
 
     private static List<Long> slidesOf(Stream<ReadingBatch> batches) {
@@ -225,9 +215,10 @@ final class Outbox {
             Layout seen,
             RowsByRange presorted,
             Runnable wakeDispatcher) {
-        offerers.began();
-        awaitRoom(batch);
-        noteReached(batch);
+        Position called = awaitRoom(batch);
+        long nowNs = host.nowNs();
+        program.offered(batch, nowNs);
+        Position position = called == null ? program.position(nowNs) : called.earliest(program.position(nowNs));
         // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
         Send send = new Send(batch.size(), false);
         if (batch.size() == 0) {
@@ -238,7 +229,7 @@ final class Outbox {
             int range = sorted.rangeAt(index);
             Backlog backlog = layout.byRange.get(range);
             int wanted = sorted.endOf(range) - index;
-            Outgoing last = openBatch(backlog, send, wanted);
+            Outgoing last = openBatch(backlog, send, wanted, position, nowNs);
             int count = Math.min(wanted, maxBatchRows - last.size());
             long heldBytes = last.heapBytes();
             if (handles == null) {
@@ -255,17 +246,17 @@ final class Outbox {
             }
             index += count;
         }
-        offerers.offered(System.nanoTime());
-        forgetAnsweredOfferers();
+        noteAnswered(nowNs);
         if (batch.size() >= PROMPT_ROWS) {
             wakeDispatcher.run();
         }
         return send.future;
     }
 
-    private Outgoing openBatch(Backlog backlog, Send send, int rows) {
+    private Outgoing openBatch(Backlog backlog, Send send, int rows, Position position, long nowNs) {
         Outgoing last = backlog.batches.peekLast();
         if (last != null && !last.sealed() && last.size() < backlog.fullRows) {
+            last.position = last.position.earliest(position);
             return last;
         }
         // Growing would copy every row again, but room that is never filled counts against the bound.
@@ -274,7 +265,8 @@ final class Outbox {
                 schema,
                 64 + Math.clamp(likelyRows, Math.min(rows, maxBatchRows), maxBatchRows),
                 last != null && last.endsWith(send),
-                position());
+                position,
+                nowNs);
         room.take(fresh.heapBytes());
         backlog.batches.add(fresh);
         unanswered.add(fresh);
@@ -359,6 +351,7 @@ final class Outbox {
     }
 
     private synchronized void finish(MergedBatch batch, Runnable answer) {
+        noteWait();
         room.answered(batch.heapBytes());
         notifyAll();
         callbacks.run(batch, () -> {
@@ -373,7 +366,9 @@ final class Outbox {
     }
 
     private synchronized void forget(MergedBatch batch) {
+        noteWait();
         unanswered.remove(batch);
+        noteAnswered(host.nowNs());
         if (unawaited.remove(batch) && unreported == null && batch.answered.isCompletedExceptionally()) {
             unreported = batch.answered;
         }
@@ -381,23 +376,43 @@ final class Outbox {
         notifyAll();
     }
 
-    private void awaitRoom(ReadingBatch batch) {
+    /** Both before its callbacks, which may offer a backlog, and after them, since they may have had to wait too. */
+    private void noteWait() {
+        if (!unanswered.isEmpty()) {
+            long nowNs = host.nowNs();
+            program.waited(nowNs, nowNs - unanswered.getFirst().openedNs - batchIntervalNs);
+        }
+    }
+
+    private void noteAnswered(long nowNs) {
+        program.answeredBefore(unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.getFirst().openedNs, nowNs);
+    }
+
+    /** Where the program stood when it began to wait, or null if there was room. */
+    private @Nullable Position awaitRoom(ReadingBatch batch) {
+        HeldBack held = null;
+        long calledNs = 0;
         SendRoom.Turn turn = room.join(MergedBatch.leastBytes(schema, batch.size()));
         try {
             while (!closed && !turn.tryEnter()) {
-                heldBack.add(batch);
-                lag.beginWait(System.nanoTime());
-                try {
-                    wait(turn.patienceMs());
-                } finally {
-                    lag.endWait(System.nanoTime());
-                    heldBack.remove(batch);
+                if (held == null) {
+                    calledNs = host.nowNs();
+                    held = new HeldBack(batch, program.position(calledNs));
+                    heldBack.add(held);
+                    program.roomLag().beginWait(calledNs);
                 }
+                wait(turn.patienceMs());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw SuretyException.unavailable("interrupted while waiting for room; the batch was not sent");
         } finally {
+            if (held != null) {
+                long nowNs = host.nowNs();
+                heldBack.remove(held);
+                program.roomLag().endWait(nowNs);
+                program.waited(nowNs, nowNs - calledNs);
+            }
             if (turn.leave()) {
                 notifyAll();
             }
@@ -405,5 +420,6 @@ final class Outbox {
         if (closed) {
             throw new IllegalStateException("the writer is closed");
         }
+        return held == null ? null : held.position;
     }
 }

@@ -9,17 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A merged batch, some of whose rows may have handles in place of their keys. */
 final class Outgoing extends MergedBatch {
-    /** Of its first send. */
-    final Position position;
+    /** The earliest of its sends'. Its {@link Outbox} guards it. */
+    Position position;
 
-    final long openedNs = System.nanoTime();
+    final long openedNs;
 
     private final int expectedRows;
     private @Nullable KeyHandle[] handles = {};
 
-    Outgoing(StreamSchema schema, int expectedRows, boolean continuation, Position position) {
+    Outgoing(StreamSchema schema, int expectedRows, boolean continuation, Position position, long openedNs) {
         super(schema, expectedRows, continuation);
         this.position = position;
+        this.openedNs = openedNs;
         this.expectedRows = expectedRows;
     }
 

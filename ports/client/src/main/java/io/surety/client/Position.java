@@ -3,8 +3,8 @@ package io.surety.client;
 /**
  * Where a program stood when it offered some readings.
  *
- * @param offeredNs when it would have offered them, had it never waited for room
- * @param newestMs the newest reading's time. A program that limits its sends in flight shows its lag only by this.
+ * @param offeredNs when it would have offered them, had it never been kept waiting
+ * @param newestMs the newest reading's time, or that of its slowest thread. A program that limits its sends in flight shows its lag only by this.
  */
 record Position(long offeredNs, long newestMs) {
     Position earliest(Position other) {

@@ -5,7 +5,7 @@ import java.time.Duration;
 /** How far a writer has put its program behind, by making it wait for room. Its {@link Outbox} guards it. */
 final class SenderLag {
     /** A program that has been let go still has its own backlog to send, and may have little time to spare for that. */
-    private static final int NS_TO_MAKE_UP_ONE = 2;
+    static final int NS_TO_MAKE_UP_ONE = 2;
 
     private static final long MOST_NS = Duration.ofSeconds(10).toNanos();
 

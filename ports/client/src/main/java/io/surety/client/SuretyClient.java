@@ -21,10 +21,10 @@ import java.util.concurrent.TimeUnit;
 /** Connections to a cluster's ingest ports. Thread-safe; one for each process is enough. */
 public final class SuretyClient implements AutoCloseable {
     private static final long TICK_NS = Duration.ofMillis(5).toNanos();
-    private static final long MOST_NS_A_TICK = Duration.ofMillis(25).toNanos();
     private static final long LOOKUP_RETRY_NS = Duration.ofMillis(100).toNanos();
     private static final long LOOKUP_PATIENCE_NS = Duration.ofSeconds(10).toNanos();
 
+    private final Host host = Host.real();
     private final ClientOptions options;
     // One loop owns all routing state. Callers' futures complete on another thread, so they cannot hold it up.
     private final ScheduledThreadPoolExecutor loop =
@@ -33,7 +33,6 @@ public final class SuretyClient implements AutoCloseable {
     private final Callbacks callbacks = new Callbacks(callbackThread);
     private final Nodes nodes;
     private final List<Dispatcher> dispatchers = new ArrayList<>();
-    private long lastTickNs = System.nanoTime();
     private boolean closed;
 
     private SuretyClient(List<String> ingestAddresses, ClientOptions options) {
@@ -41,7 +40,7 @@ public final class SuretyClient implements AutoCloseable {
             throw new IllegalArgumentException("give at least one node's ingest address");
         }
         this.options = options;
-        this.nodes = new Nodes(ingestAddresses, this::onLoop, options);
+        this.nodes = new Nodes(ingestAddresses, host, this::onLoop, options);
     }
 
     /** Takes the host:port of one or more nodes' ingest ports. The others are learnt from them. */
@@ -84,8 +83,8 @@ public final class SuretyClient implements AutoCloseable {
         CompletableFuture<StreamRoute> found = new CompletableFuture<>();
         loop.execute(() -> lookUp(stream, 0, found, new StringBuilder("no node answered")));
         StreamRoute route = await(found);
-        Outbox outbox = new Outbox(route, options, callbacks);
-        Horizon horizon = new Horizon(leased);
+        Outbox outbox = new Outbox(route, options, callbacks, host);
+        Horizon horizon = new Horizon(leased, host);
         Dispatcher dispatcher = await(CompletableFuture.supplyAsync(
                 () -> {
                     dispatchers.add(new Dispatcher(stream, route, outbox, horizon, nodes, options));
@@ -158,9 +157,7 @@ public final class SuretyClient implements AutoCloseable {
     }
 
     private void tick() {
-        long nowNs = System.nanoTime();
-        nodes.tick(Math.min(nowNs - lastTickNs, MOST_NS_A_TICK));
-        lastTickNs = nowNs;
+        nodes.tick();
         dispatchers.removeIf(Dispatcher::finished);
         dispatchers.forEach(Dispatcher::dispatch);
     }

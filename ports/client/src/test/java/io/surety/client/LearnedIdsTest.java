@@ -45,13 +45,13 @@ class LearnedIdsTest {
         KeyHandle handle = handleOf(3);
         assertThat(ReadingBatch.decode(
                                 SCHEMA,
-                                send(with(handle, new Outgoing(SCHEMA, 1, false, new Position(0, 0))))
+                                send(with(handle, new Outgoing(SCHEMA, 1, false, new Position(0, 0), 0)))
                                         .bytes())
                         .keyOf(0))
                 .containsExactly("home 3", 3L);
         var _ = send(keyed(0, 3, 4));
 
-        byte[] byHandle = send(with(handle, new Outgoing(SCHEMA, 1, false, new Position(0, 0))))
+        byte[] byHandle = send(with(handle, new Outgoing(SCHEMA, 1, false, new Position(0, 0), 0)))
                 .bytes();
         assertThat(NumberedFormat.isNumbered(byHandle)).isTrue();
         assertThat(byHandle).isEqualTo(send(keyed(0, 3, 4)).bytes());
@@ -60,7 +60,7 @@ class LearnedIdsTest {
     @Test
     void aKeyThatIsAStrangerInOneRowIsOneInAllSoThatItsFirstRowStillWins() {
         var _ = send(keyed(0, 0, 2));
-        Outgoing batch = with(handleOf(0), new Outgoing(SCHEMA, 1, false, new Position(0, 0)));
+        Outgoing batch = with(handleOf(0), new Outgoing(SCHEMA, 1, false, new Position(0, 0), 0));
         ReadingBatch later = keyed(0, 0, 2).readings;
         batch.add(new Send(2, false), later, new int[] {0, 1}, 0, 2);
 
@@ -115,7 +115,7 @@ class LearnedIdsTest {
     }
 
     private static Outgoing keyed(long second, int fromPlug, int toPlug) {
-        Outgoing batch = new Outgoing(SCHEMA, 1, false, new Position(0, 0));
+        Outgoing batch = new Outgoing(SCHEMA, 1, false, new Position(0, 0), 0);
         ReadingBatch rows = new ReadingBatch(SCHEMA, 1);
         IntStream.range(fromPlug, toPlug)
                 .forEach(plug -> Rows.add(rows, Instant.ofEpochSecond(second), "home " + plug, plug));

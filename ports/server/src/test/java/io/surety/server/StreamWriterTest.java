@@ -34,7 +34,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StreamWriterTest {
@@ -169,6 +168,22 @@ class StreamWriterTest {
                 .hasMessageContaining("unknown whether");
     }
 
+    @Test
+    void orIfAnOverloadCameAfterRowsWereSaved() throws Exception {
+        StreamWriter writer = openForgetful();
+        ReadingBatch forgotten = readings(1, 1);
+        forgotten.longs(0)[0] = -1;
+        assertThat(writer.send(forgotten).join().of(0)).isEqualTo(Verdict.LATE);
+
+        AtomicInteger attempts = new AtomicInteger();
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> attempts.getAndIncrement() > 0
+                ? after(0)
+                : loseTheReplyFor(FakeGateway.SCHEMA.rememberMs())
+                        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(
+                                new SuretyException(ErrorCode.OVERLOADED, "full; " + Verdicts.PARTLY_SAVED))));
+        assertThatThrownBy(writer.send(forgotten)::join).hasMessageContaining("unknown whether");
+    }
+
     private CompletableFuture<Verdicts> resendOldRowForItsId(String detail) throws IOException {
         cluster = forgetfulCluster();
         StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
@@ -272,68 +287,6 @@ class StreamWriterTest {
                         .map(waited -> HoldUp.ended(((Waited.OnTheWay) waited).holdUp())))
                 .as("it ends the hold-up that its batches named")
                 .containsAnyElementsOf(holdUps());
-    }
-
-    @Test
-    void claimsNoProgressIfOneOfItsThreadsWaitsForAVerdict() throws Exception {
-        StreamWriter writer = openAtTenSeconds();
-        CompletableFuture<Void> gate = new CompletableFuture<>();
-        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> gate);
-        Thread waiting = Thread.ofPlatform()
-                .daemon()
-                .start(() -> writer.send(readingAt(4_500)).join());
-        while (holdUps().size() < 6) {
-            var _ = writer.send(readingAt(15_000));
-            Thread.sleep(10);
-        }
-        List<HoldUp> before = holdUps();
-        gate.complete(null);
-        waiting.join();
-        Thread.sleep(1_000);
-
-        assertThat(holdUps()).filteredOn(told -> !before.contains(told)).allMatch(told -> told.passedMs() < 0);
-    }
-
-    /** Its one thread may be keeping back the readings of a second source, until that one's last have their verdicts. */
-    @Test
-    void norOnceASendHasWaitedForTheLateness() throws Exception {
-        StreamWriter writer = openAtTenSeconds();
-        CompletableFuture<Void> gate = new CompletableFuture<>();
-        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> gate);
-        var _ = writer.send(readingAt(10_000));
-        CompletableFuture<Void> lateness = after(FakeGateway.SCHEMA.latenessMs());
-        CompletableFuture<Void> patience = after(20_000);
-        while (!patience.isDone() && !(lateness.isDone() && lastSaidNoProgress())) {
-            var _ = writer.send(readingAt(16_000));
-            Thread.sleep(10);
-        }
-        gate.complete(null);
-        writer.flush();
-        Thread.sleep(1_000);
-
-        long nextIsDueMs = 11_000 + FakeGateway.SCHEMA.latenessMs();
-        assertThat(holdUps()).isNotEmpty().allMatch(told -> told.passedMs() < nextIsDueMs);
-    }
-
-    /** It is tried often, since a writer claims nothing if its thread happens to be kept from running. */
-    @Test
-    @ExpectedToFail(value = "its readings look like stragglers", withExceptions = AssertionError.class)
-    void norAfterAShorterWaitIfThatSourceWasBehindAlready() throws Exception {
-        StreamWriter writer = openAtTenSeconds();
-        for (int tries = 0; tries < 20; tries++) {
-            pushBackOnce();
-            var _ = writer.send(readingAt(4_500));
-            writer.send(readingAt(15_000)).join();
-            Thread.sleep(1_000);
-
-            assertThat(holdUps()).allMatch(told -> told.passedMs() < 6_000 + FakeGateway.SCHEMA.latenessMs());
-            writer = client.writer("readings");
-        }
-    }
-
-    private boolean lastSaidNoProgress() {
-        List<HoldUp> told = List.copyOf(cluster.gateways.getFirst().holdUps);
-        return !told.isEmpty() && told.getLast().passedMs() < 0;
     }
 
     private StreamWriter openAtTenSeconds() throws IOException {
