@@ -41,6 +41,45 @@ class SlowNoticesTest {
         assertThat(send()).isEqualTo(Verdict.SAVED);
     }
 
+    @Test
+    void repeatedStallsDoNotStopEveryClose() {
+        runUntil(dueMs - 100);
+        for (int stall = 0; stall < 12; stall++) {
+            pauseAll(700);
+            live.simulation.runFor(stall < 11 ? 1_000 : 750);
+        }
+
+        assertThat(send(slide + 6, 1)).isEqualTo(Verdict.LATE);
+    }
+
+    @Test
+    void aSecondThatIsLongDueWaitsForARenewalThatAStallHasKeptUnread() {
+        for (long atMs = dueMs - 700; atMs < dueMs + 3_000; atMs += 250) {
+            runUntil(atMs);
+            giveNotice();
+        }
+        live.simulation.runFor(2_500);
+        IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).stallMain(1_100));
+        giveNotice();
+        live.simulation.runFor(2_500);
+
+        assertThat(send()).isEqualTo(Verdict.SAVED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 80, 130})
+    void aNoticeAboutASecondThatIsNearlyDueIsPassedOnAtOnce(int earlyMs) {
+        runUntil(dueMs - earlyMs);
+        giveNotice();
+        runUntil(dueMs + 1_000);
+
+        assertThat(send()).isEqualTo(Verdict.SAVED);
+    }
+
+    private void pauseAll(long ms) {
+        IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).pause(ms));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void aNoticeThatComesJustAfterTheMajorityIsBackIsInTime(int left) {

@@ -6,9 +6,11 @@ import io.surety.platform.Stalls;
 import io.surety.platform.TypicalDelay;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -55,6 +57,9 @@ public final class Peers {
     /** A node that wakes from a pause gets this many pings to renew its lease before it counts as cut off. */
     private static final int GRACE_PINGS = 5;
 
+    /** So many pings take as long as the other nodes need to send what they had been kept from sending. */
+    private static final int PINGS_TO_CATCH_UP = 8;
+
     /** A time in which a node's answers have arrived without a gap. */
     private record Spell(long sinceMs, long untilMs) {}
 
@@ -88,6 +93,8 @@ public final class Peers {
     private volatile Set<String> answering = Set.of();
     private volatile long leaseEndMs = Hearsay.NEVER;
     private volatile long lapsedAtMs = Hearsay.NEVER;
+    private final Deque<Long> listenedAtMs = new ArrayDeque<>();
+    private volatile long heardThroughMs = Long.MIN_VALUE;
     private long nearestRoundTripMs;
     private int pingsWithoutMajority = GRACE_PINGS;
 
@@ -187,6 +194,14 @@ public final class Peers {
     }
 
     /**
+     * It has been listening for about 600 ms in all since this time, whatever stalls came between. So it has read what others had to
+     * say by then. Safe on any loop.
+     */
+    public long heardThroughMs() {
+        return heardThroughMs;
+    }
+
+    /**
      * How far this node's stalls are past those of one that is merely busy. It cannot then tell a slow node from a lost one,
      * and to call again, or elsewhere, would only add to the work. Safe on any loop.
      */
@@ -262,6 +277,10 @@ public final class Peers {
         long nowMs = platform.clock().monotonicMs();
         noteStall(nowMs);
         review(nowMs);
+        if (isListening()) {
+            listenedAtMs.add(nowMs);
+            heardThroughMs = listenedAtMs.size() > PINGS_TO_CATCH_UP ? listenedAtMs.remove() : heardThroughMs;
+        }
         Set<String> neighbours = neighbours(nowMs);
         Set<String> watched = new TreeSet<>(neighbours);
         probeUntilMs.values().removeIf(untilMs -> untilMs < nowMs);

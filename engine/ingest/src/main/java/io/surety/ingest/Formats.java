@@ -12,7 +12,13 @@ import java.util.function.Function;
 /** The parts that this module's binary formats share. */
 public final class Formats {
     /** Of entries and snapshots. */
-    public static final int VERSION = 8;
+    public static final int VERSION = 9;
+
+    /** That of a cluster at its first level. */
+    public static final int FIRST_LEVELS_VERSION = 8;
+
+    /** The first whose dense slides are packed as their tiles, and only once they have filled. */
+    public static final int TILE_PAGES = 9;
 
     /** The first whose batches are as senders write them. */
     public static final int SORTED_BATCHES = 8;

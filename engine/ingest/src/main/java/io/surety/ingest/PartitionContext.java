@@ -40,8 +40,12 @@ public interface PartitionContext {
         return false;
     }
 
-    /** Whether this node has lately failed to read its messages, so that {@link #isHeldUp} may be false only for that. */
-    default boolean mayHaveUnreadNotice(long slide) {
+    /**
+     * Whether this node has lately failed to read its messages, so that {@link #isHeldUp} may be false only for that.
+     *
+     * @param ripeForMs for how long the slide has had no other reason to stay open
+     */
+    default boolean mayHaveUnreadNotice(long slide, boolean takesBacklog, long ripeForMs) {
         return false;
     }
 
@@ -56,6 +60,11 @@ public interface PartitionContext {
     /** Whether a sender has said, or been seen, to have readings of a slide that are yet to come. */
     default boolean mayHaveMore(long slide, Backlog backlog) {
         return isHeldUp(slide, backlog.isAwaitedIn(slide)) || senders().behind(slide) != null;
+    }
+
+    /** The newest of the {@link Formats} that the cluster's level allows. */
+    default int entryVersion() {
+        return Formats.VERSION;
     }
 
     /** Called when a batch is pushed back because the partition's heap is full. */

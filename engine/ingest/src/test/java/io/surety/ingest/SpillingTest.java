@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import static io.surety.ingest.TestStream.PLUGS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.surety.ingest.machine.PartitionMachine;
@@ -10,6 +11,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import io.surety.storage.block.BlockStore;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,6 +59,14 @@ class SpillingTest {
     }
 
     @Test
+    void anOverloadSaysIfRowsMayHaveBeenSaved() {
+        stream.room = new Room(10, ROOM);
+
+        assertThatThrownBy(() -> stream.send(readings(0, 11, 11, 1))).hasMessageEndingWith(Verdicts.PARTLY_SAVED);
+        assertThat(stream.readingsIn(start + 1)).isEqualTo(10);
+    }
+
+    @Test
     void nothingIsPackedWhileHalfOfTheRoomIsFree() {
         fillHalfOfTheRoom();
 
@@ -93,7 +103,8 @@ class SpillingTest {
                 .toList();
         for (ReadingBatch batch : batches) {
             stream.send(batch);
-            assertThat(machine.store().packThrough(start + 2, false, true)).isTrue();
+            assertThat(machine.store().packThrough(start + 2, false, BlockStore.Packing.KEY_LISTS))
+                    .isTrue();
         }
 
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -52,6 +52,7 @@ final class TestStream implements PartitionContext, PartitionListener {
     long floor = Long.MIN_VALUE;
     long givenUpThrough = Long.MIN_VALUE;
     long fence = Long.MAX_VALUE;
+    int entryVersion = Formats.VERSION;
     /** Null unless the fleet's one sender is enrolled. */
     Long declaredThrough;
 
@@ -161,6 +162,11 @@ final class TestStream implements PartitionContext, PartitionListener {
     @Override
     public long shareOfFreeBytes() {
         return shareOfFreeBytes;
+    }
+
+    @Override
+    public int entryVersion() {
+        return entryVersion;
     }
 
     @Override

@@ -39,6 +39,24 @@ class YoungFleetTest {
         Replay.check(stream, 1);
     }
 
+    /** One plug of 500 has left, and then a batch with a fifth of a second is late. */
+    @Test
+    void aHoldForAFallInTheCountDoesNotBlameTheKeyThatOwes() {
+        stream.wall = true;
+        stream.limits.add(new Terms(Long.MIN_VALUE, 0, Timing.of(PLUGS, new Outage(0.95, 120_000))));
+        stream.host.simulation().runFor(300);
+        long first = StreamSchema.slideOf(stream.clockMs());
+        for (int second = 0; second < 88; second++) {
+            save(first + second, 0, second < 70 ? 0 : 1, second == 80 ? 400 : 500);
+            save(first + second, 1, 0, 500);
+            stream.host.simulation().runFor(1_300 - stream.clockMs() % 1000);
+        }
+
+        assertThat(stream.partitions.getFirst().hold())
+                .extracting(Hold::first, Hold::readings, Hold::owing)
+                .containsExactly(first + 80, 399L, 0L);
+    }
+
     /** A reading of each of a partition's plugs in [from, to), which are in homes of their own. */
     private void save(long slide, int partition, int from, int to) {
         ReadingBatch batch = TestStream.plugs(LongStream.iterate(0, home -> home + 1)

@@ -451,9 +451,8 @@ final class Lane {
         if (nowNs >= backoffUntilNs) {
             backoffNs = Math.clamp(
                     2 * backoffNs, FIRST_BACKOFF_NS, overloaded ? OVERLOADED_BACKOFF_NS : UNAVAILABLE_BACKOFF_NS);
-            backoffUntilNs = nowNs
-                    + host.random().nextLong(backoffNs / 2, backoffNs)
-                    + BACKOFF_NS_A_ROW * flight.batch.size();
+            backoffUntilNs =
+                    nowNs + host.random().nextLong(backoffNs / 2, backoffNs) + BACKOFF_NS_A_ROW * flight.batch.size();
         }
         lastFailure = failure.detail();
         flight.sightingRequest = horizon.nextRequest();

@@ -60,7 +60,8 @@ final class Notices {
 
     void heldUp(@Nullable NodeLink first, int partition, List<Long> slides) {
         mayBeAwaitedAt(partition);
-        nodes.tell(first, turnOf(partition), new Message.Waiting(streamId, partition, slides, new HoldUp(id, passedMs())));
+        nodes.tell(
+                first, turnOf(partition), new Message.Waiting(streamId, partition, slides, new HoldUp(id, passedMs())));
     }
 
     void mayBeAwaitedAt(int partition) {
@@ -94,7 +95,10 @@ final class Notices {
         toldAtNs = host.nowNs();
         int every = Message.Waiting.EVERY_PARTITION;
         for (int partition : partitions.contains(every) ? Set.of(every) : partitions) {
-            nodes.tell(nodes.best(List.of()), turnOf(partition), new Message.Waiting(streamId, partition, List.of(), holdUp));
+            nodes.tell(
+                    nodes.best(List.of()),
+                    turnOf(partition),
+                    new Message.Waiting(streamId, partition, List.of(), holdUp));
         }
     }
 

@@ -165,7 +165,9 @@ final class Outbox {
 
     /** Those of all the readings that it has been offered and that have no verdict. */
     synchronized List<Long> unansweredSlides() {
-        return slidesOf(Stream.concat(unanswered.stream().map(batch -> batch.readings), heldBack.stream().map(HeldBack::readings)));
+        return slidesOf(Stream.concat(
+                unanswered.stream().map(batch -> batch.readings),
+                heldBack.stream().map(HeldBack::readings)));
     }
 
     private static List<Long> slidesOf(Stream<ReadingBatch> batches) {

@@ -239,7 +239,8 @@ final class PlayedCluster implements Host {
     @Override
     public Wire connect(
             InetSocketAddress address, Credentials credentials, Consumer<Frame> onFrame, Consumer<String> onBroken) {
-        sockets.add(new Socket(nodes.get(Integer.parseInt(address.getHostString().substring(1))), onFrame, onBroken));
+        sockets.add(
+                new Socket(nodes.get(Integer.parseInt(address.getHostString().substring(1))), onFrame, onBroken));
         return sockets.getLast();
     }
 }

@@ -74,8 +74,8 @@ final class PlayedWriter implements AutoCloseable {
         nodes = new Nodes(route.nodes(), cluster, loop::add, ClientOptions.DEFAULTS);
         var _ = nodes.follow(nodes.inTurn(0), route);
         outbox = new Outbox(route, ClientOptions.DEFAULTS, new Callbacks(Runnable::run), cluster);
-        dispatcher = new Dispatcher(
-                "readings", route, outbox, new Horizon(false, cluster), nodes, ClientOptions.DEFAULTS);
+        dispatcher =
+                new Dispatcher("readings", route, outbox, new Horizon(false, cluster), nodes, ClientOptions.DEFAULTS);
     }
 
     Source source(String thread, long periodMs, long ageMs) {

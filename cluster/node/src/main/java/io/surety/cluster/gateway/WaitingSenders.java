@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class WaitingSenders {
     private static final long ROUND_MS = 250;
 
-    /** A result may be waiting for this word. Senders pass a second at about the same time, so they can share a message. */
-    private static final long PASSED_MS = 5;
+    /** For word that a result may be waiting for, or about a second that is nearly due. Senders can still share a message. */
+    private static final long PRESSING_MS = 5;
 
     /** In rounds and not in time: after this node has been paused, its senders have long gone to another. */
     private static final int SLOW_ROUNDS = 3;
@@ -141,9 +141,12 @@ final class WaitingSenders {
                 .filter(slide -> slide <= now + 1 && slide >= now - longestHoldMs(stream) / 1000)
                 .forEach(news.slides::add);
         news.passedMs = Math.max(news.passedMs, known.passedMs());
-        if (slides.isEmpty() && !hurries) {
+        long soonDue = stream.timetable().dueThrough(links.clock().nowMs() + 2 * ROUND_MS);
+        boolean pressing = slides.isEmpty()
+                || (soonDue > stream.timetable().dueThrough(links.clock().nowMs()) && slides.contains(soonDue));
+        if (pressing && !hurries) {
             hurries = true;
-            links.platform().mainLoop().schedule(PASSED_MS, () -> {
+            links.platform().mainLoop().schedule(PRESSING_MS, () -> {
                 hurries = false;
                 send();
             });

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 
 /** The slides with readings that are known to be held up on their way to a partition. Any loop may call, since its own may be the hold-up. */
 public final class AwaitedSlides {
@@ -65,16 +66,17 @@ public final class AwaitedSlides {
 
         void add(List<Long> slides, long forMs) {
             long nowMs = clock.monotonicMs();
-            untilMs.values().removeIf(endMs -> endMs <= nowMs);
+            long forgottenMs = heardThroughMs.getAsLong();
+            untilMs.values().removeIf(endMs -> endMs <= forgottenMs);
             slides.forEach(slide -> untilMs.merge(slide, nowMs + forMs, Math::max));
         }
 
-        boolean has(long slide) {
-            return untilMs.getOrDefault(slide, Long.MIN_VALUE) > clock.monotonicMs();
+        boolean has(long slide, long atMs) {
+            return untilMs.getOrDefault(slide, Long.MIN_VALUE) > atMs;
         }
 
-        boolean hasAnyThrough(long slide) {
-            return untilMs.headMap(slide, true).keySet().stream().anyMatch(this::has);
+        boolean hasAnyThrough(long slide, long atMs) {
+            return untilMs.headMap(slide, true).values().stream().anyMatch(endMs -> endMs > atMs);
         }
 
         void passOnAfter(long slide) {
@@ -95,15 +97,17 @@ public final class AwaitedSlides {
     }
 
     private final Clock clock;
+    private final LongSupplier heardThroughMs;
     private final Waits named = new Waits();
     private final Waits expected = new Waits();
-    private final Waits unread = new Waits();
     private final Map<Long, Sender> senders = new ConcurrentHashMap<>();
     private volatile long closedThrough = Long.MIN_VALUE;
     private volatile long fullUntilMs = Long.MIN_VALUE;
     private volatile Runnable onPassed = () -> {};
 
-    AwaitedSlides(Clock clock) {
+    /** @param heardThroughMs the node has read every notice that was given by then. One that lapsed later may have been renewed. */
+    AwaitedSlides(Clock clock, LongSupplier heardThroughMs) {
+        this.heardThroughMs = heardThroughMs;
         this.clock = clock;
     }
 
@@ -122,7 +126,8 @@ public final class AwaitedSlides {
         sender.waits.add(
                 notice.slides.stream().filter(slide -> slide > closedThrough).toList(), forMs);
         if (notice.passed > sender.passed) {
-            boolean keptOpen = sender.passed <= closedThrough && sender.waits.hasAnyThrough(closedThrough + 1);
+            boolean keptOpen = sender.passed <= closedThrough
+                    && sender.waits.hasAnyThrough(closedThrough + 1, clock.monotonicMs());
             sender.passed = notice.passed;
             if (keptOpen) {
                 onPassed.run();
@@ -137,19 +142,11 @@ public final class AwaitedSlides {
 
     void closedThrough(long slide) {
         closedThrough = slide;
-        long nowMs = clock.monotonicMs();
+        long forgottenMs = heardThroughMs.getAsLong();
         senders.keySet()
-                .forEach(id -> senders.computeIfPresent(id, (_, sender) -> sender.forgetAtMs <= nowMs ? null : sender));
+                .forEach(id ->
+                        senders.computeIfPresent(id, (_, sender) -> sender.forgetAtMs <= forgottenMs ? null : sender));
         senders.values().forEach(sender -> sender.waits.passOnAfter(slide));
-    }
-
-    /** A notice about a slide may be lying unread, so the lack of one shows nothing. */
-    void noteUnread(long slide) {
-        unread.add(List.of(slide), UNREAD_LASTS_MS);
-    }
-
-    boolean mayBeUnread(long slide) {
-        return unread.has(slide);
     }
 
     /** Only a close can make room, so senders that are turned away for want of it must not prevent every one. */
@@ -159,14 +156,24 @@ public final class AwaitedSlides {
 
     /** @param takesBacklog whether the slide also waits for readings that were offered once it was due */
     boolean contains(long slide, boolean takesBacklog) {
-        return named.has(slide)
-                || (named.has(ANY) && clock.monotonicMs() >= fullUntilMs)
+        return contains(slide, takesBacklog, clock.monotonicMs());
+    }
+
+    private boolean contains(long slide, boolean takesBacklog, long atMs) {
+        return named.has(slide, atMs)
+                || (named.has(ANY, atMs) && clock.monotonicMs() >= fullUntilMs)
                 || senders.values().stream()
-                        .anyMatch(
-                                sender -> (takesBacklog || slide > sender.passed) && sender.waits.hasAnyThrough(slide));
+                        .anyMatch(sender ->
+                                (takesBacklog || slide > sender.passed) && sender.waits.hasAnyThrough(slide, atMs));
     }
 
     boolean expects(long slide) {
-        return expected.has(slide);
+        return expected.has(slide, clock.monotonicMs());
+    }
+
+    /** Whether nothing kept a slide open any more by the time through which every notice has been read. */
+    boolean hasSurelyLapsed(long slide, boolean takesBacklog) {
+        long atMs = heardThroughMs.getAsLong();
+        return !contains(slide, takesBacklog, atMs) && !expected.has(slide, atMs);
     }
 }

@@ -1,5 +1,6 @@
 package io.surety.cluster.partition;
 
+import io.surety.api.Release;
 import io.surety.cluster.services.PartitionCalls;
 import io.surety.cluster.services.PartitionHeap;
 import io.surety.control.ControlCalls;
@@ -12,6 +13,7 @@ import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.load.BatchQueue;
+import io.surety.ingest.Formats;
 import io.surety.ingest.Hold;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.Room;
@@ -61,6 +63,7 @@ final class ClusterContext implements PartitionContext {
     private int bytesPerKey;
     private int priority;
     private boolean toldOfHold;
+    private long unreadUntilMs = Long.MIN_VALUE;
     private long nextNoticeMs = Long.MIN_VALUE;
 
     ClusterContext(
@@ -79,7 +82,7 @@ final class ClusterContext implements PartitionContext {
         this.closedThrough = closedThrough;
         this.finalThrough = finalThrough;
         this.batches = batches;
-        this.awaited = new AwaitedSlides(links.platform().clock());
+        this.awaited = new AwaitedSlides(links.platform().clock(), links.peers()::heardThroughMs);
         this.senders = senders;
         this.heap = heap;
         this.waitingForHeap = waitingForHeap;
@@ -152,12 +155,17 @@ final class ClusterContext implements PartitionContext {
 
     /** A worker runs on while the main loop is stuck, and that is where notices arrive. */
     @Override
-    public boolean mayHaveUnreadNotice(long slide) {
+    public boolean mayHaveUnreadNotice(long slide, boolean takesBacklog, long ripeForMs) {
+        long nowMs = links.platform().clock().monotonicMs();
         if (!links.peers().isListening()) {
-            awaited.noteUnread(slide);
+            unreadUntilMs = nowMs + AwaitedSlides.UNREAD_LASTS_MS;
         }
         // One that was paused too, or did not lead, had no chance to note that.
-        return awaited.mayBeUnread(slide) || links.peers().lackedMajorityWithin(AwaitedSlides.UNREAD_LASTS_MS);
+        if (nowMs >= unreadUntilMs && !links.peers().lackedMajorityWithin(AwaitedSlides.UNREAD_LASTS_MS)) {
+            return false;
+        }
+        // A new stall casts no doubt on what was known before it, or repeated ones would stop every close.
+        return links.peers().heardThroughMs() < nowMs - ripeForMs || !awaited.hasSurelyLapsed(slide, takesBacklog);
     }
 
     @Override
@@ -169,6 +177,11 @@ final class ClusterContext implements PartitionContext {
     public void followSenders(Runnable onChange) {
         senders.follow(onChange);
         awaited.follow(() -> senders.loop().execute(onChange));
+    }
+
+    @Override
+    public int entryVersion() {
+        return links.peers().level().value() >= Release.SECOND_LEVEL ? Formats.VERSION : Formats.FIRST_LEVELS_VERSION;
     }
 
     @Override

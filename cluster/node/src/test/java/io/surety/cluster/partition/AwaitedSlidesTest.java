@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class AwaitedSlidesTest {
     private final Simulation simulation = new Simulation(1);
     private final AwaitedSlides awaited =
-            new AwaitedSlides(simulation.machine("n1").boot().clock());
+            new AwaitedSlides(simulation.machine("n1").boot().clock(), () -> 0);
 
     @Test
     void aFullPartitionWaitsOnlyForSlidesThatAreNamed() {

@@ -42,6 +42,13 @@ public final class HoldRule {
         return lacksAlone(roll, second, below) && lacksAlone(roll.without(match(all, below), second), second, below);
     }
 
+    /** How many keys a short second waits for. None if the fall in its count is the reason, and the few that owe it are not. */
+    public static long keysAwaited(Roll own, double below) {
+        return hasFallen(own.withRoom(), below) && !lacksKeys(own, below)
+                ? 0
+                : own.keys().owing() + own.keys().loss().keys();
+    }
+
     /** Whether new keys at other partitions could make up for what one lacks. */
     public static boolean mayBeReplaced(Roll own) {
         return own.keys().replacements().anyStopped();

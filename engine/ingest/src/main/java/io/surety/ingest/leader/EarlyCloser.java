@@ -57,6 +57,7 @@ final class EarlyCloser {
         long slide = machine.early().through() + 1;
         if (busy
                 || !machine.mayCloseEarly(slide)
+                || mayHaveUnread(slide)
                 || context.mayHaveMore(slide, machine.holds().backlog())) {
             return;
         }
@@ -81,6 +82,9 @@ final class EarlyCloser {
 
     /** Takes a step in finding the homes that have sent their backlog. */
     void settleDrained(SilentHold hold) {
+        if (mayHaveUnread(hold.through())) {
+            return;
+        }
         if (drained.isEmpty()) {
             long sinceMs = latenessAgoMs();
             drained = hold.drainedBetween(quietSinceMs, sinceMs);
@@ -109,6 +113,11 @@ final class EarlyCloser {
                 work += LEAST_WORK_A_SLIDE + store.keys().idLimit();
             }
         }
+    }
+
+    /** A home may only seem quiet, however long the second has been due. */
+    private boolean mayHaveUnread(long slide) {
+        return context.mayHaveUnreadNotice(slide, true, 0);
     }
 
     private LongSet mayOwe(long slide, SilentHomes rule, List<Roll> foundShort) {

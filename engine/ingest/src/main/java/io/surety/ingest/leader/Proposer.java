@@ -1,7 +1,6 @@
 package io.surety.ingest.leader;
 
 import io.surety.consensus.Group;
-import io.surety.ingest.Formats;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.Room;
 import io.surety.ingest.Terms;
@@ -184,7 +183,7 @@ public final class Proposer {
     private void propose(List<Pending> merged, int bytes, long clockMs) {
         List<Terms> terms = context.terms();
         Entry entry = new Entry(
-                Formats.VERSION,
+                context.entryVersion(),
                 Terms.isNewer(terms, machine.allowances().terms()) ? terms : List.of(),
                 context.wallClock(),
                 room(),

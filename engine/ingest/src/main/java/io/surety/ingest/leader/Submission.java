@@ -119,17 +119,41 @@ final class Submission {
             refuseMalformedKeys(sent);
         }
         searchedSpills = machine.spills().needed().through();
-        if (machine.spills().oldestSlide() != Long.MAX_VALUE) {
+        if (machine.spills().oldestSlide() == Long.MAX_VALUE) {
+            propose(sent);
+        } else if (!searchSpillsAtOnce(sent)) {
+            sent.dropIds(machine.store().keys());
+            // The loop's buffers serve other batches meanwhile.
+            ReadingBatch readings =
+                    ReadingBatch.decode(desk.schema, sent.readings().encode());
+            searchSpills(
+                    new SpillSearch(machine, readings, null, row -> desk.checks.problem(readings, row) == null),
+                    readings);
+        }
+    }
+
+    /** Says whether it could. The batch then keeps its ids, which hold only within one task of the loop. */
+    private boolean searchSpillsAtOnce(SentBatch sent) {
+        boolean allValid = desk.checks.allValid(sent.decoded());
+        if (!allValid || desk.schema.ofTable()) {
             sent.dropIds(machine.store().keys());
         }
-        SpillSearch search = new SpillSearch(machine, desk.checks, sent.readings());
-        if (search.done()) {
-            propose(sent);
-        } else {
-            // The loop's buffers serve other batches meanwhile.
-            searchSpills(
-                    search, ReadingBatch.decode(desk.schema, sent.readings().encode()));
+        ReadingBatch readings = sent.readings();
+        SpillSearch search = new SpillSearch(
+                machine, readings, sent.decoded().ids(), row -> allValid || desk.checks.problem(readings, row) == null);
+        if (!search.isShort()) {
+            return false;
         }
+        while (!search.done() && !reply.isDone()) {
+            searchNextSlide(search, readings);
+        }
+        if (!reply.isDone()) {
+            if (search.foundAny()) {
+                keepOnly(sent, search.rowsNotFound(readings));
+            }
+            propose(sent);
+        }
+        return true;
     }
 
     private void searchSpills(SpillSearch search, ReadingBatch readings) {
@@ -140,8 +164,13 @@ final class Submission {
             SentBatch sent = load(readings.schema(), readings.encode());
             keepOnly(sent, search.rowsNotFound(readings));
             propose(sent);
-            return;
+        } else {
+            searchNextSlide(search, readings);
+            desk.loop.execute(() -> searchSpills(search, readings));
         }
+    }
+
+    private void searchNextSlide(SpillSearch search, ReadingBatch readings) {
         try {
             search.searchNextSlide(
                     readings,
@@ -149,7 +178,6 @@ final class Submission {
                             requestRow.applyAsInt(row),
                             verdict,
                             verdict == Verdict.CONFLICT ? desk.details.conflict : ""));
-            desk.loop.execute(() -> searchSpills(search, readings));
         } catch (MissingSlidesException missing) {
             fail(ErrorCode.UNAVAILABLE, "is repairing its held readings: " + missing.getMessage());
         }
@@ -249,15 +277,13 @@ final class Submission {
                 desk.borrower.borrowAhead(judged.lastSlide());
                 if (judged.findings().contains(Finding.NO_ROOM)) {
                     desk.proposer.refusedForRoom();
-                    fail(
-                            ErrorCode.OVERLOADED,
+                    overflow(
                             machine.table() != null
                                     ? "holds as much of the table as the heap allows; delete rows, wait for replaced ones to be forgotten, or give the nodes more memory"
                                     : "holds as many keys, or readings of open seconds, as the heap allows;"
                                             + " wait for seconds to close, or give the nodes more memory");
                 } else if (judged.findings().contains(Finding.NO_LEASE)) {
-                    fail(
-                            ErrorCode.OVERLOADED,
+                    overflow(
                             "is part of a split, and can take no more new keys just now; if this lasts, let the seconds before the split close");
                 } else if (judged.rows().length == 0) {
                     goOnWith(List.of());
@@ -359,9 +385,21 @@ final class Submission {
                 desk.proposer.hurry(
                         commandOf(load(readings.schema(), readings.encode()), Command.Ingest.AFTER_LOAN),
                         this::ruled,
-                        reply::completeExceptionally);
+                        this::failAfterRuling);
             }
         });
+    }
+
+    private void overflow(String why) {
+        fail(ErrorCode.OVERLOADED, why + "; " + Verdicts.PARTLY_SAVED);
+    }
+
+    private void failAfterRuling(Throwable failure) {
+        if (failure instanceof SuretyException known && known.code() == ErrorCode.OVERLOADED) {
+            overflow("is overloaded: " + known.detail());
+        } else {
+            reply.completeExceptionally(failure);
+        }
     }
 
     private void finish() {

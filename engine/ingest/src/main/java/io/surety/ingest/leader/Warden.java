@@ -85,7 +85,7 @@ final class Warden {
         Outage outage = machine.timing().outage();
         long next = store.closedThrough() + 1;
         long due = machine.closableThrough(nowMs);
-        if (outage != null && due >= next && next > context.givenUpThrough() && context.mayHaveUnreadNotice(next)) {
+        if (outage != null && due >= next && next > context.givenUpThrough() && mayHaveUnread(next, nowMs)) {
             // Nothing is known to be missing, so this wait begins no hold.
             context.holds(hold);
             return;
@@ -118,9 +118,23 @@ final class Warden {
         context.holds(hold);
     }
 
+    /** Whether a notice or a backlog that would keep a due slide open may be lying unread. */
+    private boolean mayHaveUnread(long slide, long nowMs) {
+        boolean takesBacklog = backlog().isAwaitedIn(slide);
+        long ripeAtMs = machine.timetable().dueAtMs(slide);
+        if (takesBacklog) {
+            long quietFromMs = Math.max(backlog().gainedAtMs(slide), ledSinceMs);
+            ripeAtMs = Math.max(ripeAtMs, quietFromMs + machine.timetable().latenessMs(slide));
+        }
+        ripeAtMs = Math.max(ripeAtMs, wakeAtMs == Long.MAX_VALUE ? Long.MIN_VALUE : wakeAtMs);
+        return context.mayHaveUnreadNotice(slide, takesBacklog, nowMs - ripeAtMs);
+    }
+
     private void closeAsDeclared(long slide, long due, Outage outage, long nowMs) {
         long last = slide - 1;
-        while (last < due && (machine.allowances().isRefusing(last + 1) || !context.mayHaveMore(last + 1, backlog()))) {
+        while (last < due
+                && (last < slide || !mayHaveUnread(last + 1, nowMs))
+                && (machine.allowances().isRefusing(last + 1) || !context.mayHaveMore(last + 1, backlog()))) {
             last++;
         }
         wakeAtMs = Long.MAX_VALUE;
@@ -224,7 +238,7 @@ final class Warden {
             announceHold(
                     debts,
                     own,
-                    outcome.isShort() ? own.keys().owing() + own.keys().loss().keys() : 0,
+                    outcome.isShort() ? HoldRule.keysAwaited(own, outage.below()) : 0,
                     wakeAtMs == Long.MAX_VALUE ? Hold.Outlook.LACKING : Hold.Outlook.SETTLING,
                     outage,
                     nowMs);
@@ -326,7 +340,7 @@ final class Warden {
             long next = last + 1;
             Debts debts = rolls.debts(next, next, rhythms, nowMs);
             Roll own = rolls.of(debts);
-            if (!mayClose.test(next, own) || !inquiry.isPlainlyWhole(debts, own, below)) {
+            if (mayHaveUnread(next, nowMs) || !mayClose.test(next, own) || !inquiry.isPlainlyWhole(debts, own, below)) {
                 break;
             }
             work += LEAST_WORK_A_SLIDE + own.fleet().keys() + own.readings();

@@ -48,6 +48,7 @@ final class EntryRunner {
     /** Returns a result for each command. */
     List<Object> run(long index, Entry entry) {
         List<Object> results = new ArrayList<>();
+        state.formatVersion = Math.max(state.formatVersion, entry.version());
         state.closes.beginEntry();
         if (store.widen(entry.nullable())) {
             judge.followColumns();

@@ -32,6 +32,9 @@ final class PartitionState {
     final Imports imports;
     long clockMs;
 
+    /** The newest of any entry so far, since a leader may not have heard of the level yet. Snapshots have it. */
+    int formatVersion = Formats.FIRST_LEVELS_VERSION;
+
     PartitionState(PartitionSpec spec, Supplier<SlideLog> log, Supplier<SlideLog> spillLog, long hashSeed) {
         store = new BlockStore(spec.schema(), log, spec.origin(), hashSeed);
         spills = new Spills(store, spillLog);
@@ -45,7 +48,7 @@ final class PartitionState {
         occupancy = new Occupancy(store, spills, allowances, cutoffs, table);
         judge = new Judge(
                 spec, store, spills, allowances, tenure, leases, cutoffs, holds, early, loans, occupancy, table);
-        spiller = new Spiller(store, spills, occupancy, judge);
+        spiller = new Spiller(store, spills, occupancy, judge, () -> formatVersion, () -> clockMs);
         agreement = new Agreement(store);
         closes = new Closes(store, spills, holds, cutoffs, allowances, judge);
         imports = new Imports(store, tenure, early, table, holds, closes, judge);
@@ -80,7 +83,7 @@ final class PartitionState {
 
     byte[] toBytes() {
         ByteWriter out = new ByteWriter(Math.toIntExact(64 + store.likelyWrittenBytes() + spills.heapBytes()));
-        new SnapshotHead(Formats.VERSION, neededBytes(), store.closedThrough(), spills.needed())
+        new SnapshotHead(formatVersion, neededBytes(), store.closedThrough(), spills.needed())
                 .write(out)
                 .putSigned(clockMs);
         tenure.write(out);
@@ -101,6 +104,7 @@ final class PartitionState {
 
     void restore(SnapshotHead head, ByteReader in) {
         int version = head.version();
+        formatVersion = Math.max(version, Formats.FIRST_LEVELS_VERSION);
         clockMs = in.getSigned();
         tenure.restore(in);
         leases.restore(in, version);

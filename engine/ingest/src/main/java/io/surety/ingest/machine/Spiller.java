@@ -4,9 +4,12 @@ import io.surety.ingest.Formats;
 import io.surety.ingest.Room;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Entry;
+import io.surety.protocol.StreamSchema;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.Spills;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Moves open readings off the heap as the room fills: first into packed pages, then to disk. It goes by entries and
@@ -25,12 +28,25 @@ final class Spiller {
     /** A listed reading takes the heap of more than so many in tiles. */
     private static final int TILED_ROWS_TO_A_LISTED = 4;
 
+    /** Nearly all of a second's readings have come so many seconds after it. */
+    private static final int SLIDES_FILLING = 6;
+
     private final BlockStore store;
     private final Spills spills;
     private final Occupancy occupancy;
     private final Judge judge;
+    private final IntSupplier version;
+    private final LongSupplier clockMs;
 
-    Spiller(BlockStore store, Spills spills, Occupancy occupancy, Judge judge) {
+    Spiller(
+            BlockStore store,
+            Spills spills,
+            Occupancy occupancy,
+            Judge judge,
+            IntSupplier version,
+            LongSupplier clockMs) {
+        this.version = version;
+        this.clockMs = clockMs;
         this.store = store;
         this.spills = spills;
         this.occupancy = occupancy;
@@ -48,7 +64,8 @@ final class Spiller {
         boolean tight = maySpill
                 && occupancy.openWeight() > room.openReadings() / 2
                 && store.looseRowsThrough(through) > room.openReadings() / 8;
-        if (store.packThrough(through, tight, entry.version() >= Formats.ANY_SPILLS)) {
+        if (store.packThrough(
+                through, tight, entry.version() >= Formats.ANY_SPILLS ? packing() : BlockStore.Packing.KEY_BITS)) {
             judge.recount();
         }
         if (maySpill && wantsSpill(room, SLIDES_ON_THE_HEAP)) {
@@ -59,10 +76,10 @@ final class Spiller {
     /** One step of each kind that the room calls for. */
     void makeRoom(Room room) {
         if (wantsPacking(room, false)) {
-            pack(false);
+            pack(room, false);
         }
         if (wantsPacking(room, true)) {
-            pack(true);
+            pack(room, true);
         }
         if (wantsSpill(room, SLIDES_ON_THE_HEAP)) {
             spill(SLIDES_ON_THE_HEAP);
@@ -98,7 +115,7 @@ final class Spiller {
     /** Tight packing makes small pages, each of which costs heap even on disk, so it takes more to call for it. */
     private boolean wantsPacking(Room room, boolean tight) {
         boolean crowded = room.isCrowdedBy(occupancy.usedRoom()) || store.looseRows() > MOST_LOOSE;
-        return crowded && store.packableRows(tight) > room.least() / (tight ? 8 : 32);
+        return crowded && store.packableRows(tight, spared(room)) > room.least() / (tight ? 8 : 32);
     }
 
     /** Once the room is filling, and the pages are worth a write. */
@@ -111,8 +128,20 @@ final class Spiller {
         return room.isNearlyFilledBy(occupancy.usedRoom()) && wantsSpill(room, 1);
     }
 
-    private void pack(boolean tight) {
-        store.packNewest(MOST_PACKED_A_STEP, tight);
+    private BlockStore.Packing packing() {
+        return version.getAsInt() >= Formats.TILE_PAGES ? BlockStore.Packing.TILES : BlockStore.Packing.KEY_LISTS;
+    }
+
+    /** A second that is packed while it fills is packed again and again, and its readings lose the quick way in. */
+    private BlockStore.Spared spared(Room room) {
+        long present = StreamSchema.slideOf(clockMs.getAsLong());
+        return version.getAsInt() < Formats.TILE_PAGES || room.isNearlyFilledBy(occupancy.usedRoom())
+                ? BlockStore.Spared.NONE
+                : new BlockStore.Spared(present - SLIDES_FILLING, present + 1);
+    }
+
+    private void pack(Room room, boolean tight) {
+        store.packNewest(MOST_PACKED_A_STEP, tight, packing(), spared(room));
         judge.recount();
     }
 

@@ -8,6 +8,7 @@ import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** One partition's readings for one closed slide, in the order of their keys' ids. */
 public final class Block {
@@ -41,6 +42,13 @@ public final class Block {
 
     static Block of(BlockColumns layout, long slide, ListedRows rows, Buffers buffers) {
         return new Block(layout, slide, Sealer.seal(layout, rows, buffers), buffers);
+    }
+
+    /** The readings of some blocks of a slide, which share no identity. */
+    static Block merged(BlockColumns layout, long slide, List<Block> blocks, Buffers buffers) {
+        return blocks.size() == 1
+                ? blocks.getFirst()
+                : new Block(layout, slide, Sealer.merge(layout, blocks, buffers), buffers);
     }
 
     public int size() {
@@ -84,6 +92,10 @@ public final class Block {
     /** Every tile's number is below this. */
     int tileLimit() {
         return directory.tiles() == 0 ? 0 : directory.numberAt(directory.tiles() - 1) + 1;
+    }
+
+    BlockFormat.Directory directory() {
+        return directory;
     }
 
     byte[] bytes() {

@@ -44,6 +44,25 @@ public final class BlockStore implements BlockSource {
         DENSE
     }
 
+    /** What packing makes. The heap that is charged depends on it, so old logs replay in their own. */
+    public enum Packing {
+        /** Pages of columns, and a bit for each key. */
+        KEY_BITS,
+        /** The same, but few keys are listed. */
+        KEY_LISTS,
+        /** The same, but a dense slide's pages are its tiles as they are. */
+        TILES
+    }
+
+    /** The dense slides in (after, through] are not to be packed. */
+    public record Spared(long after, long through) {
+        public static final Spared NONE = new Spared(0, 0);
+
+        boolean includes(SlideReadings readings) {
+            return readings.isDense() && after < readings.slide() && readings.slide() <= through;
+        }
+    }
+
     // The flags of what is written.
     private static final int OLD_TILES = 1;
     private static final int WIDENED = 2;
@@ -247,23 +266,24 @@ public final class BlockStore implements BlockSource {
      * Makes the open slides up to this one smaller, and slower to search and close. Says whether any has changed.
      *
      * @param tight whether to make pages that are far from full too
-     * @param mayListKeys false to replay a log from before {@link PackedKeys} had lists
      */
-    public boolean packThrough(long slide, boolean tight, boolean mayListKeys) {
+    public boolean packThrough(long slide, boolean tight, Packing packing) {
         boolean changed = false;
         for (long each : mayPack(tight).headSet(slide + 1)) {
-            changed |= open.get(each).pack(tight, mayListKeys);
+            changed |= open.get(each).pack(tight, packing);
         }
         return changed;
     }
 
     /** The same from the newest slide back, until so many rows are done. */
-    public void packNewest(long rows, boolean tight) {
+    public void packNewest(long rows, boolean tight, Packing packing, Spared spared) {
         LongBidirectionalIterator slides = mayPack(tight).iterator(Long.MAX_VALUE);
         for (long done = 0; done < rows && slides.hasPrevious(); ) {
             SlideReadings readings = open.get(slides.previousLong());
-            done += readings.packableRows(tight);
-            var _ = readings.pack(tight, true);
+            if (!spared.includes(readings)) {
+                done += readings.packableRows(tight);
+                var _ = readings.pack(tight, packing);
+            }
         }
     }
 
@@ -289,8 +309,13 @@ public final class BlockStore implements BlockSource {
     }
 
     /** How many rows packing would take. */
-    public long packableRows(boolean tight) {
-        return tight ? totals.settled().tightlyPackableRows : totals.settled().packableRows;
+    public long packableRows(boolean tight, Spared spared) {
+        long rows = tight ? totals.settled().tightlyPackableRows : totals.settled().packableRows;
+        for (long slide = spared.after + 1; slide <= spared.through; slide++) {
+            SlideReadings readings = open.get(slide);
+            rows -= readings != null && spared.includes(readings) ? readings.packableRows(tight) : 0;
+        }
+        return rows;
     }
 
     private LongSortedSet mayPack(boolean tight) {

@@ -282,7 +282,7 @@ final class DenseRows {
         for (int stripe = 0; stripe < keyBits.length / keys.length; stripe++) {
             System.arraycopy(keyBits, stripe * keys.length, keys, 0, keys.length);
             if (dealt.rowsIn(stripe) == 0) {
-                for (boolean more = seekIn(stripe, tile); more; more = nextIn(stripe, tile)) {
+                for (boolean more = tile.seekIn(stripe); more; more = tile.nextIn(stripe)) {
                     sealer.copy(tile);
                 }
             } else if (wide || !sealByCells(sealer, stripe, tile, keys)) {
@@ -297,14 +297,14 @@ final class DenseRows {
     /** Says whether the stripe, whose keys are marked, was fit for that. */
     private boolean sealByCells(Sealer sealer, int stripe, Tiles tile, long[] keys) {
         int rows = dealt.rowsIn(stripe);
-        for (boolean more = seekIn(stripe, tile); more; more = nextIn(stripe, tile)) {
+        for (boolean more = tile.seekIn(stripe); more; more = tile.nextIn(stripe)) {
             rows += tile.size();
         }
         if (rows != Marks.count(keys, keys.length)) {
             return false;
         }
         KeyCells cells = sealer.startCells();
-        for (boolean more = seekIn(stripe, tile); more; more = nextIn(stripe, tile)) {
+        for (boolean more = tile.seekIn(stripe); more; more = tile.nextIn(stripe)) {
             if (!tile.copyTo(cells, layout)) {
                 return false;
             }
@@ -319,7 +319,7 @@ final class DenseRows {
 
     private void sealBySorting(Sealer sealer, int stripe, Tiles tile) {
         RowPlanes rows = sealer.startStripe();
-        for (boolean more = seekIn(stripe, tile); more; more = nextIn(stripe, tile)) {
+        for (boolean more = tile.seekIn(stripe); more; more = tile.nextIn(stripe)) {
             tile.copyTo(rows, layout);
         }
         dealt.copyTo(rows, stripe);
@@ -327,14 +327,6 @@ final class DenseRows {
             dealt.noteIn(behind, stripe, startMs);
         }
         sealer.writeStripe(stripe);
-    }
-
-    private static boolean seekIn(int stripe, Tiles tile) {
-        return tile.seek(stripe * StripeOrder.TILES) && tile.number() / StripeOrder.TILES == stripe;
-    }
-
-    private static boolean nextIn(int stripe, Tiles tile) {
-        return tile.next() && tile.number() / StripeOrder.TILES == stripe;
     }
 
     private void replaceWith(Block all) {

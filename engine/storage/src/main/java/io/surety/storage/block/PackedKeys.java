@@ -55,6 +55,16 @@ final class PackedKeys {
         return new PackedKeys(all.toLongArray(), IntArrays.EMPTY_ARRAY);
     }
 
+    /** @param marks a bit for each id */
+    PackedKeys with(long[] marks) {
+        BitSet all = BitSet.valueOf(marks);
+        all.or(BitSet.valueOf(bits));
+        IntStream.of(list).forEach(all::set);
+        return (long) all.cardinality() * Integer.SIZE < all.length()
+                ? ofList(all.stream())
+                : new PackedKeys(all.toLongArray(), IntArrays.EMPTY_ARRAY);
+    }
+
     /** A list ends with a 0, which the last word of bits never is. */
     void write(ByteWriter out) {
         long[] words = list.length == 0

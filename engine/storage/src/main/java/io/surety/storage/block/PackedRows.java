@@ -17,13 +17,20 @@ final class PackedRows {
     /** A page's record, its array's header and its place in the list. */
     private static final int PAGE_OVERHEAD_BYTES = 56;
 
-    /** The bytes are {@link PackedLongs} of key ids, of milliseconds and of each column that the stream had by then. */
+    /**
+     * With up to {@link #PAGE_ROWS} rows, the bytes are {@link PackedLongs} of key ids, of milliseconds and of each column that the
+     * stream had by then. With more, they are one of the {@link TilePages}.
+     */
     record Page(int rows, int firstId, int lastId, byte[] bytes) {
+        boolean isTiled() {
+            return rows > PAGE_ROWS;
+        }
+
         long heapBytes() {
             return (long) PAGE_OVERHEAD_BYTES + bytes.length;
         }
 
-        /** Into the rows from {@code at} on, which must be zeros. */
+        /** Into the rows from {@code at} on, which must be zeros. It must not be tiled. */
         void decode(BlockColumns layout, int[] stamps, long[][] columns, int at) {
             ByteReader in = new ByteReader(bytes);
             long[] ids = new long[rows];
@@ -119,18 +126,21 @@ final class PackedRows {
         }
     }
 
-    /** Into the rows from one on, given all the pages that have spilled. */
-    void decode(BlockColumns layout, List<Page> spilled, int[] stamps, long[][] columns, int from) {
-        int at = from;
-        for (Iterable<Page> part : List.of(spilled, pages)) {
-            for (Page page : part) {
-                page.decode(layout, stamps, columns, at);
-                at += page.rows;
-            }
+    /** @param keyBits a bit for each key id that they have */
+    void addTiled(List<Page> tiled, long[] keyBits) {
+        keys = keys.with(keyBits);
+        tiled.forEach(this::add);
+    }
+
+    /** All its pages, given those that have spilled. */
+    List<Page> pagesAfter(List<Page> spilled) {
+        List<Page> all = new ArrayList<>(spilled);
+        all.addAll(pages);
+        int missing = rows - all.stream().mapToInt(Page::rows).sum();
+        if (missing != 0) {
+            throw new IllegalStateException(missing + " of a slide's readings are still on disk");
         }
-        if (at != from + rows) {
-            throw new IllegalStateException((from + rows - at) + " of a slide's readings are still on disk");
-        }
+        return all;
     }
 
     /** The pages on the heap that may have readings of these keys. */
@@ -158,7 +168,7 @@ final class PackedRows {
         keys = PackedKeys.read(in);
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             add(new Page(
-                    in.getCount(PAGE_ROWS),
+                    in.getCount(Integer.MAX_VALUE),
                     in.getCount(HashKeyTable.MAX_IDS),
                     in.getCount(HashKeyTable.MAX_IDS),
                     in.getBytes()));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PackedSearch {
     private final BitSet keyIds;
-    private final Long2ObjectMap<ListedRows> pickedBySlide = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<PickedRows> pickedBySlide = new Long2ObjectOpenHashMap<>();
 
     /** Any other key may be asked for too, but has the pages decoded again. */
     public PackedSearch(BitSet expectedKeyIds) {
@@ -26,7 +26,7 @@ public final class PackedSearch {
             keyIds.set(keyId);
             pickedBySlide.clear();
         }
-        ListedRows picked = pickedBySlide.get(readings.slide());
+        PickedRows picked = pickedBySlide.get(readings.slide());
         if (picked == null) {
             picked = readings.pick(readings.packed().pagesWithAnyOf(keyIds), keyIds::get);
             pickedBySlide.put(readings.slide(), picked);

@@ -8,6 +8,8 @@ import io.surety.protocol.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Writes a slide's readings in {@link BlockFormat}, a stripe at a time in the order of their ids. */
 final class Sealer {
@@ -69,6 +71,36 @@ final class Sealer {
             }
             listed.copyTo(sealer.startStripe(), order, from, to);
             sealer.writeStripe(stripe);
+        }
+        return sealer.finish();
+    }
+
+    /** A stripe that only one of the blocks has is copied as it is. */
+    static byte[] merge(BlockColumns layout, List<Block> blocks, Buffers buffers) {
+        Sealer sealer = new Sealer(layout, blocks.stream().mapToInt(Block::size).sum(), buffers);
+        List<Tiles> cursors = blocks.stream().map(Block::tiles).toList();
+        int tileLimit = blocks.stream().mapToInt(Block::tileLimit).max().orElse(0);
+        List<Tiles> present = new ArrayList<>();
+        for (int stripe = 0; stripe * StripeOrder.TILES < tileLimit; stripe++) {
+            present.clear();
+            for (Tiles tile : cursors) {
+                if (tile.seekIn(stripe)) {
+                    present.add(tile);
+                }
+            }
+            if (present.size() == 1) {
+                do {
+                    sealer.copy(present.getFirst());
+                } while (present.getFirst().nextIn(stripe));
+            } else if (!present.isEmpty()) {
+                RowPlanes rows = sealer.startStripe();
+                for (Tiles tile : present) {
+                    do {
+                        tile.copyTo(rows, layout);
+                    } while (tile.nextIn(stripe));
+                }
+                sealer.writeStripe(stripe);
+            }
         }
         return sealer.finish();
     }

@@ -9,6 +9,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -251,6 +252,10 @@ public final class SlideReadings {
         return rows;
     }
 
+    boolean isDense() {
+        return dense != null;
+    }
+
     boolean wantsSettling() {
         return dense != null && dense.wantsSettling();
     }
@@ -299,12 +304,19 @@ public final class SlideReadings {
     }
 
     /** Packs the {@link #packableRows}, and says whether there were any. */
-    boolean pack(boolean tight, boolean mayListKeys) {
+    boolean pack(boolean tight, BlockStore.Packing packing) {
         if (packableRows(tight) == 0) {
             return false;
         }
-        ListedRows loose = loose(0);
-        packedToChange().addAll(layout, loose.stamps(), loose.columns(), loose.size(), mayListKeys);
+        List<PackedRows.Page> tiled =
+                dense != null && packing == BlockStore.Packing.TILES ? TilePages.cut(dense.seal()) : List.of();
+        if (tiled.isEmpty()) {
+            ListedRows loose = loose(0);
+            boolean mayListKeys = packing != BlockStore.Packing.KEY_BITS;
+            packedToChange().addAll(layout, loose.stamps(), loose.columns(), loose.size(), mayListKeys);
+        } else {
+            packedToChange().addTiled(tiled, Objects.requireNonNull(dense).keyBits());
+        }
         dense = null;
         old = null;
         listed = spares.noneListed;
@@ -312,23 +324,8 @@ public final class SlideReadings {
     }
 
     /** Makes some keys' readings in pages of this slide searchable. */
-    ListedRows pick(List<PackedRows.Page> pages, IntPredicate wantsKey) {
-        ListedRows picked = new ListedRows(layout);
-        for (PackedRows.Page page : pages) {
-            ListedRows all = decode(page);
-            for (int row = 0; row < all.size(); row++) {
-                if (wantsKey.test(all.keyIdAt(row))) {
-                    picked.add(all.stamps()[row], all.columns(), row);
-                }
-            }
-        }
-        return picked;
-    }
-
-    private ListedRows decode(PackedRows.Page page) {
-        ListedRows rows = ListedRows.ofSize(layout, page.rows());
-        page.decode(layout, rows.stamps(), rows.columns(), 0);
-        return rows;
+    PickedRows pick(List<PackedRows.Page> pages, IntPredicate wantsKey) {
+        return new PickedRows(layout, slide, spares.buffers(), pages, wantsKey);
     }
 
     /** The readings so far as a block. Sealing again with nothing added costs nothing, unless some are packed. */
@@ -338,9 +335,7 @@ public final class SlideReadings {
 
     Block seal(List<PackedRows.Page> spilled, Buffers buffers) {
         if (packed.rows() > 0) {
-            ListedRows all = loose(packed.rows());
-            packed.decode(layout, spilled, all.stamps(), all.columns(), looseRows());
-            return Block.of(layout, slide, all, buffers);
+            return sealWith(packed.pagesAfter(spilled), buffers);
         }
         if (dense != null) {
             return dense.seal();
@@ -349,6 +344,27 @@ public final class SlideReadings {
             sealed = Block.of(layout, slide, loose(0), buffers);
         }
         return sealed;
+    }
+
+    private Block sealWith(List<PackedRows.Page> pages, Buffers buffers) {
+        List<PackedRows.Page> tiled =
+                pages.stream().filter(PackedRows.Page::isTiled).toList();
+        List<PackedRows.Page> others =
+                pages.stream().filter(page -> !page.isTiled()).toList();
+        List<Block> parts = new ArrayList<>(TilePages.join(layout, slide, tiled, buffers));
+        if (dense != null && others.isEmpty()) {
+            parts.add(dense.seal());
+        } else if (looseRows() > 0 || !others.isEmpty()) {
+            ListedRows rest =
+                    loose(others.stream().mapToInt(PackedRows.Page::rows).sum());
+            int at = looseRows();
+            for (PackedRows.Page page : others) {
+                page.decode(layout, rest.stamps(), rest.columns(), at);
+                at += page.rows();
+            }
+            parts.add(Block.of(layout, slide, rest, buffers));
+        }
+        return Block.merged(layout, slide, parts, buffers);
     }
 
     /** Leaves the key table with no need of it. */

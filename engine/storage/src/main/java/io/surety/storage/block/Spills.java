@@ -84,6 +84,10 @@ public final class Spills {
         return bySlide.isEmpty() ? Long.MAX_VALUE : bySlide.firstKey();
     }
 
+    public boolean hasAnyOf(long slide) {
+        return bySlide.containsKey(slide);
+    }
+
     /** The same at every replica. */
     public long heapBytes() {
         return pages * STUB_BYTES;
@@ -193,7 +197,7 @@ public final class Spills {
     }
 
     /** The spilled readings of these keys in a slide, for looking up identities. The slide must be open and have readings. */
-    public ListedRows search(long slide, BitSet keyIds) {
+    public PickedRows search(long slide, BitSet keyIds) {
         List<PackedRows.Page> wanted = bySlide.getOrDefault(slide, List.of()).stream()
                 .filter(stub -> PackedRows.hasAnyIn(keyIds, stub.firstId, stub.lastId))
                 .map(this::load)
@@ -247,7 +251,7 @@ public final class Spills {
             }
             for (int left = in.getCount(in.remaining()); left > 0; left--) {
                 Stub stub = new Stub(
-                        in.getCount(PackedRows.PAGE_ROWS),
+                        in.getCount(Integer.MAX_VALUE),
                         in.getCount(HashKeyTable.MAX_IDS),
                         in.getCount(HashKeyTable.MAX_IDS),
                         in.getVarint(),

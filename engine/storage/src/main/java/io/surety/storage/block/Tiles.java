@@ -95,6 +95,15 @@ public final class Tiles {
         return there || moveTo(Math.max(firstIndex, directory.indexOf(number)));
     }
 
+    /** Moves to the first tile of a stripe, and says whether it has any. */
+    boolean seekIn(int stripe) {
+        return seek(stripe * StripeOrder.TILES) && number() / StripeOrder.TILES == stripe;
+    }
+
+    boolean nextIn(int stripe) {
+        return next() && number() / StripeOrder.TILES == stripe;
+    }
+
     public int number() {
         return directory.numberAt(index);
     }

@@ -160,7 +160,7 @@ class BlockFormatTest {
             to = Math.min(rows, from + 1 + random.nextInt(1 + rows / 2));
             add(readings, batch, from, to);
             switch (random.nextInt(6)) {
-                case 0 -> readings.pack(true, true);
+                case 0 -> readings.pack(true, to % 3 == 0 ? BlockStore.Packing.KEY_LISTS : BlockStore.Packing.TILES);
                 case 1 -> assertThat(readings.seal(buffers).size()).isEqualTo(to);
                 case 2 -> {
                     ByteWriter out = new ByteWriter();

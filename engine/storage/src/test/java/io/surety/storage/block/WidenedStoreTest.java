@@ -62,7 +62,7 @@ class WidenedStoreTest {
             }
             add(random);
             if (random.nextInt(4) == 0) {
-                store.packThrough(SLIDE, true, true);
+                store.packThrough(SLIDE, true, BlockStore.Packing.TILES);
             } else if (random.nextBoolean()) {
                 spills.spillPast(SLIDE - 1);
             }
@@ -139,7 +139,7 @@ class WidenedStoreTest {
         IntStream.of(ids).forEach(wanted::set);
         SlideReadings open = store.openOrStart(SLIDE);
         PackedSearch packed = new PackedSearch(wanted);
-        ListedRows spilled = spills.search(SLIDE, wanted);
+        PickedRows spilled = spills.search(SLIDE, wanted);
         return IntStream.range(0, ids.length)
                 .mapToObj(row -> {
                     Verdict found = open.compareLoose(ids[row], batch, row);
