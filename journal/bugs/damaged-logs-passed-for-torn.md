@@ -16,3 +16,4 @@ The segment stays until all groups have caught up, so a restart does not forget 
 **Cost.** Two nodes that are damaged at once need an operator, even if the third has everything. A lone node refuses to start. No message changes: the answer to a probe already had the flag.
 
 **Tests.** `OldDiskTest.twoDamagedLogsDoNotElectAStaleThird` ("replicas disagree" before), and the two after it. `WriteAheadLogTest` checks that 300 losses of power among overlapping writes are never taken for damage.
+`RandomLossesTest` draws such damage in whole clusters, and follows the manual from there. Without the fix, its four seeds with two damaged nodes give wrong results with no label.

@@ -11,3 +11,6 @@
 **Cost.** The first such second closes up to 3 s later, once. A sparse stream has the doubt even if its senders kept every reading, until `surety confirm`.
 
 **Test.** `DoubtsTest.andThoseOfASparseStreamWithALongLateness`, whose three cases failed before.
+`RandomLossesTest` draws sparse streams through a return of all disks, and all its six seeds fail without the fix.
+
+**What is left.** The second in which the stop began may have some of its readings. If the rule for holds finds it no shorter than usual, it counts as filled. `RandomLossesTest` leaves that second empty.

@@ -10,6 +10,7 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.sql.ManifestCompiler;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -134,6 +135,46 @@ class AlertsTest {
                         .mapToObj(feeder -> Map.<String, Object>of(
                                 "feeder", "f" + feeder, "watts", 260L + feeder, "since", first + 3))
                         .toList());
+    }
+
+    /** The reading that would have cleared the key is lost, and the window that lacks it is a second long. */
+    @ParameterizedTest
+    @CsvSource({"true, gap", "false, doubts"})
+    void itKeepsTheLabelOfALossUntilItsSourceIsConfirmed(boolean restored, String label) {
+        grid.declare("clock: wall, ahead: 2s, partitions: 1");
+        grid.apply(task(WATTS, "when: watts > 250, clear: watts < 230", 1));
+        grid.run(3);
+        grid.send("meters", List.of(reading(now(), 260)));
+        grid.run(8);
+        assertThat(labelsOf("t")).doesNotContain(label);
+        if (restored) {
+            grid.restore(3);
+        } else {
+            grid.stopAll(3, Grid.Return.COPIES);
+        }
+        grid.run(20);
+        grid.apply(task(WATTS, "when: watts > 250", 1).replace("{t:", "{later:"));
+        grid.apply(task(WATTS, "when: watts > 250, clear: watts < 220", 2));
+        grid.run(20);
+        assertThat(labelsOf("t")).contains(label);
+        assertThat(labelsOf("later")).doesNotContain(label);
+
+        grid.confirm("readings");
+        grid.run(8);
+        assertThat(labelsOf("t")).contains(label);
+        long before = now() - 5;
+        grid.confirm("meters");
+        grid.run(8);
+        assertThat(labelsOf("t")).doesNotContain(label);
+        assertThat(grid.results("t", before, before).getFirst().get("quality").propertyNames())
+                .contains(label);
+    }
+
+    private Collection<String> labelsOf(String task) {
+        return grid.results(task, now() - 5, now() - 5)
+                .getFirst()
+                .get("quality")
+                .propertyNames();
     }
 
     /** The last control node's log lacks the revision. Its node's peers have retired the one before, or deleted it. */

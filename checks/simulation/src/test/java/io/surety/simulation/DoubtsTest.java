@@ -71,6 +71,19 @@ class DoubtsTest {
                 .allMatch(to -> to >= stopped + 15);
     }
 
+    /** No reading that a stop could have lost was saved under those terms. */
+    @Test
+    void itDoesNotReachAsFarAsAnEarlierAheadDid() {
+        grid.declare("ahead: 1d");
+        grid.run(2);
+        start();
+        grid.stopAll(5, Return.SAME_DISKS);
+        grid.run(30);
+
+        assertThat(Results.doubtsOf(at("hourly", now() - 5))).containsExactly("stop readings");
+        assertThat(Results.doubtsOf(at("brief", now() - 5))).isEmpty();
+    }
+
     @Test
     void aConfirmationEndsItForLaterResultsOnly() {
         start();

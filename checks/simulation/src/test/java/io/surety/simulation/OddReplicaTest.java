@@ -172,9 +172,6 @@ class OddReplicaTest {
 
     /** A home has two readings for ten results, and only its odd row goes on saying so. */
     @Test
-    @ExpectedToFail(
-            value = "a doubt goes by the window, and an alert outlasts that",
-            withExceptions = AssertionError.class)
     void anAlertThatTheyRaisedIsInDoubtWhileItFires() {
         String alert = "alert: {sql: \"SELECT home, n FROM t\", contract: {ceiling: 5s},"
                 + " alert: {when: n = 2, for: 10s, clear: n = 0}}";

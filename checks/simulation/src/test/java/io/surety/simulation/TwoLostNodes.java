@@ -11,6 +11,15 @@ final class TwoLostNodes {
 
     static void loseAndRecover(Grid grid, int lagging, int emptied, int removed) {
         lose(grid, emptied, removed);
+        removeBesideAnother(grid, lagging, removed);
+    }
+
+    /** The last steps, once the other has been started. */
+    static void removeBesideAnother(Grid grid, int lagging, int removed) {
+        grid.nodesMayExit = true;
+        if (grid.cluster.machine(removed).isUp()) {
+            grid.cluster.machine(removed).kill();
+        }
         supervise(grid, removed, REMOVAL_AFTER_SECONDS);
         grid.simulation.await(grid.cluster.gateway(lagging).removeNode(grid.cluster.id(removed)));
         supervise(grid, removed, 10);

@@ -1,6 +1,8 @@
 package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The backups that are being taken of a cluster, and the time that restores have given up before it.
  *
- * @param gaps each stream's oldest first. Once one is listed, only its doubt can change.
+ * @param gaps each stream's oldest first. Once one is listed, only a confirmation can change it.
  * @param waived by stream id, the slide that was due at the last removal. What no disk has up to there is given up.
  * @param recovering the groups that have lost a replica to a removal, and whose logs may have yet to be copied.
  *     Each is listed once for every replica that it has lost.
@@ -70,6 +72,7 @@ public record Backups(
      * @param openAfter the slide past which readings are taken again, though some that were sent ahead are lost; null for {@code to}
      * @param partition the only one that may go on without the slides up to {@code openAfter}; null for all
      * @param doubt null unless a removal lost a table's changes
+     * @param confirmed whether a user has said that alerts need no longer carry it. Never before level 2.
      */
     public record Gap(
             long streamId,
@@ -82,7 +85,21 @@ public record Backups(
             Integer partition,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            LostChange doubt) {
+            LostChange doubt,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean confirmed) {
+        public Gap(
+                long streamId,
+                long from,
+                long to,
+                SortedMap<Long, Long> decided,
+                @Nullable Long openAfter,
+                @Nullable Integer partition,
+                @Nullable LostChange doubt) {
+            this(streamId, from, to, decided, openAfter, partition, doubt, false);
+        }
+
         public Gap(long streamId, long from, long to, SortedMap<Long, Long> decided) {
             this(streamId, from, to, decided, null, null, null);
         }
@@ -92,7 +109,16 @@ public record Backups(
         }
 
         private Gap withDoubt(@Nullable LostChange newer) {
-            return new Gap(streamId, from, to, decided, openAfter, partition, newer);
+            return new Gap(streamId, from, to, decided, openAfter, partition, newer, confirmed);
+        }
+
+        /** Whether an alert's state may rest on it. A table's lost change lasts until it is confirmed anyway. */
+        public boolean outlastsWindows() {
+            return !confirmed && doubt == null;
+        }
+
+        Gap asConfirmed() {
+            return new Gap(streamId, from, to, decided, openAfter, partition, doubt, true);
         }
 
         boolean touches(TaskEntry task, long windowEnd) {
@@ -290,7 +316,7 @@ public record Backups(
         return new Backups(newer.toList(), gaps, waived, recovering, doubts);
     }
 
-    private Backups withGaps(Stream<Gap> newer) {
+    Backups withGaps(Stream<Gap> newer) {
         return new Backups(pins, newer.toList(), waived, recovering, doubts);
     }
 

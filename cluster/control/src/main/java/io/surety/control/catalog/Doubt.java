@@ -1,6 +1,8 @@
 package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.query.plan.QueryPlan;
 import java.util.Locale;
 import java.util.function.LongUnaryOperator;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param through the last slide whose rows are in doubt; null until that is known
  * @param awaited whether the stream's {@code outage} may yet fill these seconds
  * @param version of the control state that raised it
+ * @param confirmed whether a user has said that alerts need no longer carry it. Never before level 2.
  */
 public record Doubt(
         long subject,
@@ -23,7 +26,14 @@ public record Doubt(
         long to,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long through,
         boolean awaited,
-        long version) {
+        long version,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean confirmed) {
+    public Doubt(long subject, Cause cause, long from, long to, @Nullable Long through, boolean awaited, long version) {
+        this(subject, cause, from, to, through, awaited, version, false);
+    }
+
     /** The names are stored, and labels show them. */
     public enum Cause {
         /** A table has gone back, and any later join may lack a change. */
@@ -90,6 +100,15 @@ public record Doubt(
                         .isPresent();
     }
 
+    /** Whether an alert's state may rest on it. A table's lasts until it is confirmed anyway, and a result that is decided again loses no input. */
+    public boolean outlastsWindows() {
+        return !confirmed && cause != Cause.RESTORED_TABLE && cause != Cause.DECIDED_AGAIN;
+    }
+
+    Doubt asConfirmed() {
+        return new Doubt(subject, cause, from, to, through, awaited, version, true);
+    }
+
     Doubt endingAt(@Nullable Long newThrough) {
         return new Doubt(subject, cause, from, to, newThrough, awaited, version);
     }
@@ -103,6 +122,7 @@ public record Doubt(
                 Math.max(to, later.to),
                 through == null || later.through == null ? null : Long.valueOf(Math.max(through, later.through)),
                 awaited && later.awaited,
-                later.version);
+                later.version,
+                confirmed && later.confirmed);
     }
 }

@@ -171,7 +171,9 @@ public final class Doubts {
         long closed = state.closed().getOrDefault(stream.id(), Long.MIN_VALUE);
         boolean awaited = stop.isAwaitedAt(state.map(), draft.clusterTimeMs(), lastUnfilled);
         long from = awaited ? Math.max(stop.from(), closed) : stop.from();
-        long to = stop.through() == null ? Math.max(stop.to(), stream.reachAt(draft.clusterTimeMs())) : stop.to();
+        long to = stop.through() == null
+                ? Math.max(stop.to(), stream.reachAt(draft.clusterTimeMs(), stop.from()))
+                : stop.to();
         boolean over = stop.through() != null
                 || stream.definition().outage() != null
                 || closed >= draft.dueThrough(stream) - SURVEY_LAG_SLIDES;

@@ -116,7 +116,13 @@ public record StreamEntry(
 
     /** The last slide that may hold a reading at a time. It may have been saved under a longer {@code ahead} than today's. */
     public long reachAt(long clockMs) {
+        return reachAt(clockMs, Long.MIN_VALUE);
+    }
+
+    /** The same, of the readings that were saved after a slide had closed. */
+    public long reachAt(long clockMs, long closed) {
         return IntStream.range(forgotten() > 0 ? 1 : 0, rateLimits.size())
+                .filter(index -> index >= adoptedFrom.size() || adoptedFrom.get(index) > closed)
                 .mapToLong(index -> reachUnder(index, clockMs))
                 .reduce(Long.MIN_VALUE, Math::max);
     }

@@ -3,6 +3,7 @@ package io.surety.control.catalog.requests;
 import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.Redundancy;
+import io.surety.control.catalog.AlertLabels;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Doubts;
@@ -128,6 +129,7 @@ public final class UserEdits {
             StreamEntry stream = streamOf(draft, name, request);
             Doubts.confirm(draft, stream, request.ticket().madeAfter());
             Backups.confirm(draft, stream);
+            AlertLabels.confirm(draft, stream, request.ticket().madeAfter());
             return Request.NO_CHANGES;
         });
     }
