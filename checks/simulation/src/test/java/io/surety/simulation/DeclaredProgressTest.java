@@ -255,6 +255,32 @@ class DeclaredProgressTest {
         assertThat(stream().senders()).hasSize(Roster.MOST_SENDERS);
     }
 
+    @Test
+    void sendersWithLongIdsLeaveTheRoomForDefinitions() {
+        start(1, DECLARED);
+        for (int first = 0; first < 3072; first += 1024) {
+            IntStream.range(first, first + 1024)
+                    .mapToObj(number -> gateway().declareProgress("readings", number + "表".repeat(250), now()))
+                    .toList()
+                    .forEach(simulation::await);
+        }
+
+        live.apply("a priority: 0", "b priority: 0");
+        assertThat(live.status().tasks()).hasSize(2);
+    }
+
+    @Test
+    void aBackupIsTakenWhileSendersEnrol() {
+        start(1, DECLARED);
+        live.run(5);
+        CompletableFuture<?> backup = new BackupMachine(simulation).startBackup(live.cluster);
+        for (int number = 0; number < 300 && !backup.isDone(); number++) {
+            declare("s" + number, now());
+        }
+
+        assertThat(backup).isCompleted();
+    }
+
     private void start(long seed, String outage) {
         live = new LiveCluster(seed, 3);
         simulation = live.simulation;

@@ -8,6 +8,7 @@ import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
+import io.surety.control.catalog.Roster;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.requests.Queries;
 import io.surety.control.view.ControlView;
@@ -156,8 +157,9 @@ public record Cutter(Links links, ControlView control, long clusterId) {
         }
     }
 
+    /** No snapshot depends on where it is, or on who is enrolled. */
     private static StreamEntry unplaced(StreamEntry stream) {
-        return stream.withLayout(
+        return stream.withRoster(Roster.EMPTY).withLayout(
                 stream.partitions().stream()
                         .map(partition -> partition.withPlacement(NOWHERE))
                         .toList(),

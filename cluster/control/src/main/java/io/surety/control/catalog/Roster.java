@@ -1,5 +1,7 @@
 package io.surety.control.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
@@ -15,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Roster(long enrolments, List<Sender> senders) {
     public static final int MOST_SENDERS = 4_096;
+
+    /** For the senders of all streams, which every node holds and every status lists. One stream's always fit. */
+    public static final long MOST_BYTES = 4 << 20;
+
+    private static final int BYTES_BESIDE_ID = 100;
+
     public static final Roster EMPTY = new Roster(0, List.of());
 
     /**
@@ -38,6 +46,11 @@ public record Roster(long enrolments, List<Sender> senders) {
     /** Without those that were dropped. */
     public Stream<Sender> enrolled() {
         return senders.stream().filter(sender -> !sender.dropped());
+    }
+
+    /** About what a sender takes as JSON. */
+    public static long bytesOf(String id) {
+        return BYTES_BESIDE_ID + id.getBytes(UTF_8).length;
     }
 
     public boolean enrols(String id) {

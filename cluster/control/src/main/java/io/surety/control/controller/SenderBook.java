@@ -43,6 +43,7 @@ final class SenderBook {
             Comparator.<Entry>comparingLong(entry -> entry.through).thenComparing(entry -> entry.committed.id()));
     private Map<String, Entry> entries = new HashMap<>();
     private StreamEntry stream;
+    private long bytes;
 
     SenderBook(StreamEntry stream) {
         this.stream = stream;
@@ -52,8 +53,13 @@ final class SenderBook {
         return stream;
     }
 
+    long bytes() {
+        return bytes;
+    }
+
     void follow(StreamEntry newer) {
         stream = newer;
+        bytes = newer.roster().senders().stream().mapToLong(sender -> Roster.bytesOf(sender.id())).sum();
         Map<String, Entry> before = entries;
         entries = new HashMap<>();
         slowestFirst.clear();

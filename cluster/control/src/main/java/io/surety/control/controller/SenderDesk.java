@@ -97,6 +97,9 @@ final class SenderDesk {
             return CompletableFuture.completedFuture(hear(call));
         }
         Roster.Sender known = book == null ? null : book.hear(call.sender(), call.through());
+        if (known == null) {
+            requireRoomFor(call.sender());
+        }
         long through = known == null ? call.through() : known.through();
         watchers.wake();
         // A dismissal may be ahead of it in the queue.
@@ -109,6 +112,13 @@ final class SenderDesk {
     CompletableFuture<Long> dismiss(SenderCalls.Dismiss call) {
         dismissals[slotOf(call.sender())]++;
         return edit(call.streamId(), roster -> roster.without(call.sender(), call.lastNumber()));
+    }
+
+    /** Enrolments that are being committed may pass the limit by a little. */
+    private void requireRoomFor(String sender) {
+        if (books.values().stream().mapToLong(SenderBook::bytes).sum() + Roster.bytesOf(sender) > Roster.MOST_BYTES) {
+            throw new SuretyException(ErrorCode.CONFLICT, "the senders of all streams may take " + (Roster.MOST_BYTES >> 20) + " MiB; delete some, shorten their ids, or let several share an id");
+        }
     }
 
     /** Nothing of it is committed, since a sender that is alive simply asks again. */

@@ -6,6 +6,8 @@ import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.NodeSize;
+import io.surety.control.catalog.Roster;
+import io.surety.control.catalog.StreamEntry;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.graph.Vertex;
@@ -209,7 +211,9 @@ public final class Capacity {
                 .sum();
     }
 
+    /** Senders are no definitions, and have a limit of their own. */
     private static long bytesOf(ClusterMap map) {
-        return CatalogSize.bytesOf(List.of(map.streams(), map.tasks(), map.vertices()), Long.MAX_VALUE);
+        List<StreamEntry> streams = map.streams().stream().map(stream -> stream.withRoster(Roster.EMPTY)).toList();
+        return CatalogSize.bytesOf(List.of(streams, map.tasks(), map.vertices()), Long.MAX_VALUE);
     }
 }
