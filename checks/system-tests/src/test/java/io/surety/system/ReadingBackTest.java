@@ -71,6 +71,7 @@ class ReadingBackTest {
             asFiles();
             asTables();
             asQueries();
+            onceResultsHaveExpired();
         }
     }
 
@@ -106,12 +107,25 @@ class ReadingBackTest {
                                 + dir.resolve("t.parquet") + "'"))
                 .containsExactly("1800000001000|a,\"ä\"|999999999999999.999|exact", "1800000002000|b|1.233|exact");
 
+        assertThat(run("export t --out t.csv --until 1800000099")).contains("in the future");
         assertThat(run("export s --out s.csv --from 1800000000 --until 1800000099"))
                 .contains("have closed");
         assertThat(dir.resolve("s.csv")).hasContent(csv);
         try (Stream<Path> files = Files.list(dir)) {
             assertThat(files).noneMatch(file -> file.getFileName().toString().startsWith(".surety-export"));
         }
+    }
+
+    private void onceResultsHaveExpired() throws Exception {
+        site.api().applyAndGiveUp(MANIFEST.replace("contract: {ceiling: 6s}", "contract: {ceiling: 6s}\n    retain: 10s"), false);
+        site.api().advanceClock("s", 1_800_000_200_000L);
+        send("s", "text/csv", "meter,ts,n,load\nc,1800000200000000,1,7\n");
+        site.api().advanceClock("s", 1_800_000_206_000L);
+        site.api().get("/v1/tasks/t/results?limit=1&from=1800000201");
+        while (!run("export t --out t.csv --from 1800000001").contains("no longer retained")) {
+            Thread.sleep(500);
+        }
+        assertThat(run("export t --out t.csv")).contains("no longer retained", "Wrote 1 rows");
     }
 
     private void asTables() throws SQLException {

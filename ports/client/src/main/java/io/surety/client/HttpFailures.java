@@ -15,6 +15,7 @@ final class HttpFailures {
     // The client depends on no JSON library, and a node always writes these two members first.
     private static final Pattern ERROR =
             Pattern.compile("\\{\"error\":\"(\\w+)\",\"detail\":\"((?:[^\"\\\\]++|\\\\.)*+)\"");
+    private static final Pattern OLDEST = Pattern.compile(",\"oldest\":(-?\\d{1,18})");
     private static final Pattern ESCAPE = Pattern.compile("\\\\[\"\\\\nrt]");
 
     /** A call that no node can have acted on. */
@@ -34,7 +35,8 @@ final class HttpFailures {
         }
         String detail = ESCAPE.matcher(error.group(2))
                 .replaceAll(escape -> Matcher.quoteReplacement(escape.group().translateEscapes()));
-        return new SuretyException(ErrorCode.ofWireName(error.group(1)), detail);
+        Matcher oldest = OLDEST.matcher(json).region(error.end(), json.length());
+        return oldest.lookingAt() ? new ExpiredException(detail, Long.parseLong(oldest.group(1))) : new SuretyException(ErrorCode.ofWireName(error.group(1)), detail);
     }
 
     static SuretyException unreachable(URI node, IOException failure) {

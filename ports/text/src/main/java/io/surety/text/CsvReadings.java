@@ -409,9 +409,9 @@ final class CsvReadings implements TextReader {
             }
         }
 
-        /** Whether it is surely neither a space, a quote nor the start of an export's null. */
+        /** Whether it is surely no space, quote or guard, nor the start of an export's null. */
         private static boolean isPlain(char character) {
-            return (char) (character - '#') < 0x80 - '#' && character != '\\';
+            return (char) (character - '#') < 0x80 - '#' && character != '\\' && character != '\'';
         }
 
         private void addAnyField(char[] text, int offset, int length, boolean quoted) {
@@ -431,7 +431,7 @@ final class CsvReadings implements TextReader {
             if (header == null) {
                 addName(new String(text, from, to - from));
             } else {
-                addValue(header, text, from, to);
+                addValue(header, text, options.guarded() ? FormulaGuard.skip(text, from, to) : from, to);
                 if (!quoted && to - from == 2 && text[from] == '\\' && text[from + 1] == 'N') {
                     rows.doubtExportedNull(columnIn(header));
                 }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepText whether chunks keep each row's text, to report refused rows with
  * @param doubtfulHour null if the user has not said
  * @param quotes null if the user has not said
+ * @param guarded whether a CSV may be Surety's own, whose {@link FormulaGuard}s are taken off
  */
 public record TextOptions(
         Charset charset,
@@ -40,9 +41,15 @@ public record TextOptions(
         boolean autoSequence,
         boolean keepText,
         @Nullable DoubtfulHour doubtfulHour,
-        @Nullable Quotes quotes) {
+        @Nullable Quotes quotes,
+        boolean guarded) {
     public static final TextOptions DEFAULTS = new TextOptions(
             StandardCharsets.UTF_8, List.of(), null, 0, DecimalMark.UNSTATED, null, null, null, Map.of(), false, false);
+
+    /** For a text that is taken as it is. */
+    public TextOptions(Charset charset, List<String> columns, @Nullable Character separator, int skipLines, DecimalMark decimalMark, @Nullable String timeFormat, @Nullable ZoneId timeZone, @Nullable RepeatedHour repeatedHour, Map<String, String> constants, boolean autoSequence, boolean keepText, @Nullable DoubtfulHour doubtfulHour, @Nullable Quotes quotes) {
+        this(charset, columns, separator, skipLines, decimalMark, timeFormat, timeZone, repeatedHour, constants, autoSequence, keepText, doubtfulHour, quotes, false);
+    }
 
     /** Leaves doubtful hours and quotes unsettled. */
     public TextOptions(
@@ -70,7 +77,8 @@ public record TextOptions(
                 autoSequence,
                 keepText,
                 null,
-                null);
+                null,
+                false);
     }
 
     boolean placesRepeatedTimes() {

@@ -2,20 +2,27 @@ package io.surety.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.surety.api.ClusterStatus;
+import io.surety.cli.http.Documents;
 import io.surety.cli.http.Tables;
 import io.surety.client.ClusterApi;
+import io.surety.client.ExpiredException;
 import io.surety.client.Past;
 import io.surety.client.Results;
 import io.surety.postgres.engine.FileExport;
 import io.surety.postgres.link.SqlTable;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -26,6 +33,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "export", description = "Write a stream, table or task to a Parquet or CSV file.")
 final class ExportCommand implements Callable<Integer> {
     private static final int ATTEMPTS = 3;
+    private static final int ATTEMPTS_AT_THE_OLDEST = 10;
+    private static final Duration WAIT_TOLD_AFTER = Duration.ofSeconds(10);
     private static final int PIECE_CHARS = 1 << 18;
     private static final long PROGRESS_NS = Duration.ofSeconds(2).toNanos();
 
@@ -45,6 +54,7 @@ final class ExportCommand implements Callable<Integer> {
     @Mixin
     NodeUrls cluster = new NodeUrls();
 
+    private volatile boolean finished;
     private long rows;
     private long incompleteResults;
     private long toldNs = System.nanoTime();
@@ -63,6 +73,7 @@ final class ExportCommand implements Callable<Integer> {
         } else {
             writeSaved(api, table, file.partial(), format);
         }
+        finished = true;
         file.publish();
         if (incompleteResults > 0) {
             System.err.printf(
@@ -104,14 +115,45 @@ final class ExportCommand implements Callable<Integer> {
             new FileExport(table, inPieces(Optional::empty), this::count).write(file, format);
             return;
         }
-        try (Results results = Results.of(api.urls(), api.credentials(), name)
-                .from(first)
-                .until(until.get())
-                .key(range.keyValues())
-                .skipEmpty()
-                .open()) {
-            new FileExport(table, inPieces(() -> nextOf(results)), this::count).write(file, format);
+        if (range.until != null) {
+            requirePast(api, until.get());
         }
+        for (int attempt = 1; ; attempt++) {
+            try (Results results = Results.of(api.urls(), api.credentials(), name)
+                    .from(first)
+                    .until(until.get())
+                    .key(range.keyValues())
+                    .skipEmpty()
+                    .open()) {
+                new FileExport(table, inPieces(() -> nextOf(results)), this::count).write(file, format);
+                if (attempt > 1) {
+                    System.err.println("The results before " + first + " are no longer retained.");
+                }
+                return;
+            } catch (ExpiredException e) {
+                // More may expire before the next attempt has read them.
+                if (from != null || e.oldest() > until.get() || attempt == ATTEMPTS_AT_THE_OLDEST) {
+                    throw e;
+                }
+                first = e.oldest();
+                rows = 0;
+                incompleteResults = 0;
+            }
+        }
+    }
+
+    /** As for a stream. A window that has ended is waited for, since its result is on its way. */
+    private void requirePast(ClusterApi api, long until) throws InterruptedException {
+        ClusterStatus status = Documents.status(api);
+        Optional<BigDecimal> clock = TaskClock.of(status, name);
+        if (clock.isPresent() && until > clock.get().longValue()) {
+            throw new SuretyException(ErrorCode.CONFLICT, "--until is in the future: the clock of " + name + " shows " + clock.get().longValue() + ". Leave it out to export through the newest result.");
+        }
+        var _ = CompletableFuture.runAsync(() -> {
+            if (!finished) {
+                Progress.logWithTime("Still reading, or waiting for, the results through " + until);
+            }
+        }, CompletableFuture.delayedExecutor(WAIT_TOLD_AFTER.toSeconds(), TimeUnit.SECONDS));
     }
 
     private Optional<Long> newestResult(ClusterApi api) throws InterruptedException {

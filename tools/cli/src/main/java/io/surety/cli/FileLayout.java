@@ -122,6 +122,6 @@ final class FileLayout {
                 autoSequence,
                 keepText,
                 TextOptions.DoubtfulHour.named(doubtfulHour),
-                TextOptions.Quotes.named(quotes));
+                TextOptions.Quotes.named(quotes), true);
     }
 }

@@ -22,6 +22,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.text.Text;
+import io.surety.text.TextReader;
 import io.surety.text.TextSeries;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,7 +122,7 @@ final class IngestCommand implements Callable<Integer> {
                     refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
             boolean wallClock = status.streams().stream()
                     .anyMatch(each -> each.name().equals(stream) && each.clock().equals("wall"));
-            List<String> conclusion;
+            List<String> conclusion = new ArrayList<>();
             try (report;
                     Progress progress = enrol(api, wallClock);
                     Inputs inputs = inputs(sources, writer.schema(), wallClock);
@@ -149,7 +150,10 @@ final class IngestCommand implements Callable<Integer> {
                 }
                 readAll(sources, inputs, load, writer.schema(), wallClock, stamp);
                 load.finish();
-                conclusion = load.conclusion();
+                conclusion.addAll(load.conclusion());
+                sources.stream()
+                        .filter(source -> inputs.mayHaveBeenCut(source) && formatOf(source) == TextReader.Format.CSV)
+                        .forEach(source -> conclusion.add("Warning: the last line of " + source.name() + " has no line end. If its writer died there, its last value was read cut short."));
                 if (progress != null) {
                     conclude(progress, writer, piped);
                 }
@@ -222,7 +226,7 @@ final class IngestCommand implements Callable<Integer> {
         List<Text> texts = new ArrayList<>();
         for (Source source : sources) {
             texts.add(new Text(
-                    Objects.requireNonNullElse(layout.format, source.formatByName()),
+                    formatOf(source),
                     () -> inputs.openAgain(source),
                     0,
                     layout.toOptions(source, refusedFile != null),
@@ -233,6 +237,10 @@ final class IngestCommand implements Callable<Integer> {
         for (int file = 0; file < sources.size(); file++) {
             inputs.read(file, sources.get(file), series, stamp, load);
         }
+    }
+
+    private TextReader.Format formatOf(Source source) {
+        return Objects.requireNonNullElse(layout.format, source.formatByName());
     }
 
     private Inputs inputs(List<Source> sources, StreamSchema schema, boolean wallClock) throws IOException {

@@ -3,6 +3,7 @@ package io.surety.cli;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.surety.query.Json;
+import io.surety.text.FormulaGuard;
 import java.io.StringWriter;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -56,17 +57,18 @@ final class ResultPrinter {
     private String csv(JsonNode result) {
         List<List<String>> lines = new ArrayList<>();
         if (!csvHeaderWritten) {
-            lines.add(join(List.of("window_end"), texts(result.path("columns")), QUALITY_FIELDS));
+            lines.add(join(List.of("window_end"), cells(result.path("columns")), QUALITY_FIELDS));
             csvHeaderWritten = true;
         }
         List<String> windowEnd = List.of(text(result.path("window_end")));
         List<String> quality = QUALITY_FIELDS.stream()
                 .map(field -> labelText(field, result.path("quality").path(field)))
                 .toList();
-        result.path("rows").forEach(row -> lines.add(join(windowEnd, texts(row), quality)));
+        result.path("rows").forEach(row -> lines.add(join(windowEnd, cells(row), quality)));
         StringWriter text = new StringWriter();
         CsvWriter csv = CsvWriter.builder()
                 .lineDelimiter(LineDelimiter.LF)
+                .quoteStrategy(FormulaGuard.QUOTES)
                 .bufferSize(0)
                 .build(text);
         lines.forEach(csv::writeRecord);
@@ -135,6 +137,10 @@ final class ResultPrinter {
     private static String doubtText(JsonNode doubt) {
         return text(doubt.path("cause")) + (doubt.has("source") ? " " + text(doubt.path("source")) : "") + " "
                 + text(doubt.path("from")) + ".." + text(doubt.path("to"));
+    }
+
+    private static List<String> cells(JsonNode array) {
+        return array.valueStream().map(value -> value.isString() ? FormulaGuard.put(text(value)) : text(value)).toList();
     }
 
     private static List<String> texts(JsonNode array) {

@@ -24,6 +24,11 @@ class ResultPrinterTest {
     }
 
     @Test
+    void csvHasNoFormula() {
+        assertThat(new ResultPrinter(Format.CSV, 0).render(RESULT.replace("\"c\", null", "\"=1+2\", -5"))).contains(",'=1+2,-5,");
+    }
+
+    @Test
     void csvShowsAGap() {
         assertThat(new ResultPrinter(Format.CSV, 0)
                         .render(RESULT.replace("\"degraded\"", "\"gap\": [7, 9], \"degraded\"")))

@@ -3,6 +3,7 @@ package io.surety.postgres.engine;
 import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.Literals;
 import io.surety.protocol.ColumnType;
+import io.surety.text.FormulaGuard;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBDataChunkWriter;
 import org.duckdb.DuckDBDriver;
@@ -30,6 +32,8 @@ public final class FileExport implements DuckDBTableFunction<Boolean, Boolean, O
         PARQUET,
         CSV
     }
+
+    private static final Pattern NEEDS_QUOTES = Pattern.compile("[,\"\\r\\n]|^$|^\\\\N$|" + FormulaGuard.NEEDS_QUOTES);
 
     private final SqlTable table;
     private final List<TableColumn> columns;
@@ -60,7 +64,7 @@ public final class FileExport implements DuckDBTableFunction<Boolean, Boolean, O
                     .formatted(
                             selected,
                             Literals.quote(file.toAbsolutePath().toString()),
-                            format == Format.CSV ? "FORMAT csv, HEADER" : "FORMAT parquet, COMPRESSION zstd"));
+                            format == Format.CSV ? "FORMAT csv, HEADER, QUOTE '', ESCAPE ''" : "FORMAT parquet, COMPRESSION zstd"));
         } catch (SQLException e) {
             if (failure != null) {
                 throw failure;
@@ -72,12 +76,20 @@ public final class FileExport implements DuckDBTableFunction<Boolean, Boolean, O
     /** A time is a number in the table's unit, with no more digits than it needs. */
     private String asText(TableColumn column) {
         String name = Syntax.quoted(column.name());
-        if (column.type().kind() != ColumnType.Kind.TIMESTAMP) {
-            return name;
-        }
-        String number = "(epoch_ms(%s)::DECIMAL(24,0) * %s::DECIMAL(10,3))::VARCHAR"
+        String header = FormulaGuard.put(column.name());
+        String field = switch (column.type().kind()) {
+            case VARCHAR -> fieldOf(name);
+            case TIMESTAMP -> "rtrim(rtrim((epoch_ms(%s)::DECIMAL(24,0) * %s::DECIMAL(10,3))::VARCHAR, '0'), '.')"
                 .formatted(name, BigDecimal.ONE.movePointLeft(table.timeScale()).toPlainString());
-        return "rtrim(rtrim(" + number + ", '0'), '.') AS " + name;
+            default -> name;
+        };
+        return field + " AS " + Syntax.quoted(NEEDS_QUOTES.matcher(header).find() ? '"' + header.replace("\"", "\"\"") + '"' : header);
+    }
+
+    /** DuckDB would put quotes around all texts, or else not around a {@code \N}, which a loader may take for a null. */
+    private static String fieldOf(String text) {
+        String guarded = "(CASE WHEN regexp_matches(%1$s, %2$s) THEN '''' || %1$s ELSE %1$s END)".formatted(text, Literals.quote(FormulaGuard.NEEDS_GUARD));
+        return "CASE WHEN regexp_matches(%1$s, %2$s) THEN '\"' || replace(%3$s, '\"', '\"\"') || '\"' ELSE %3$s END".formatted(text, Literals.quote(NEEDS_QUOTES.pattern()), guarded);
     }
 
     @Override

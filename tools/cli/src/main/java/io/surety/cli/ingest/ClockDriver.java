@@ -4,6 +4,9 @@ import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,6 +31,7 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
     private final StreamSchema schema;
     private final Timeline.Span span;
     private final Destination destination;
+    private final Report report;
     private final Replay.Settings settings;
     private final LoadNotes notes;
     private final BatchNotes batchNotes;
@@ -41,6 +45,10 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
     private long batchFromMs;
     private long nowMs;
     private long newestMs = Long.MIN_VALUE;
+
+    /** No later row can have been saved, by this load or before it. */
+    private long sentThroughMs;
+
     private long moves;
     private long unfollowed;
     private long firstUnfollowedSlide = Long.MAX_VALUE;
@@ -57,6 +65,7 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
         this.schema = schema;
         this.span = span;
         this.destination = destination;
+        this.report = report;
         this.settings = settings;
         notes = new LoadNotes(settings.notesDirectory(), clock, settings.messages());
         batchNotes = new BatchNotes(settings.notesDirectory());
@@ -67,6 +76,7 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
         stepMs = Math.max(1, schema.aheadMs());
         closedAtStart = Objects.requireNonNullElse(clock.closed(), Long.MIN_VALUE);
         nowMs = clock.nowMs();
+        sentThroughMs = nowMs + schema.aheadMs();
         batch = new Batch(schema);
     }
 
@@ -208,10 +218,24 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
         }
         Batch open = to - from == rows.size() ? rows : rows.select(row -> from <= row && row < to);
         notes.sending(open);
+        long knownThroughMs = sentThroughMs;
+        sentThroughMs = Math.max(sentThroughMs, open.timeMs(open.size() - 1));
         inFlight.add(open, destination.send(open.readings), verdicts -> {
+            report.countAsSaved(ownDuplicates(open, verdicts, knownThroughMs));
             notes.add(open, verdicts);
             aheadWasCut |= open.timeMs(0) <= span.lastMs() && verdicts.count(Verdict.FUTURE) > 0;
         });
+    }
+
+    /** A batch that was saved in part, or whose reply was lost, is sent again. Its rows are then duplicates of themselves. */
+    private static int ownDuplicates(Batch rows, Verdicts verdicts, long knownThroughMs) {
+        int own = 0;
+        LongSet seen = new LongOpenHashSet();
+        for (int row = verdicts.count(Verdict.DUPLICATE) == 0 ? rows.size() : 0; row < rows.size(); row++) {
+            boolean isNew = rows.timeMs(row) > knownThroughMs && seen.add(LoadNotes.digest(rows, row));
+            own += isNew && verdicts.of(row) == Verdict.DUPLICATE ? 1 : 0;
+        }
+        return own;
     }
 
     /** Every verdict is noted before the stream can forget it. */

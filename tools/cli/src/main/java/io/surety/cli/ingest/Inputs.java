@@ -14,7 +14,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.commons.compress.utils.BoundedSeekableByteChannelInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ public final class Inputs implements Closeable {
     private final Map<Source, Copy> copies = new HashMap<>();
     private final Map<Source, Long> checkedBytes = new HashMap<>();
     private final Map<Source, Relay> relays = new HashMap<>();
+    private final Set<Source> spooled = new HashSet<>();
+    private final Set<Source> unended = new HashSet<>();
     private final Path scratch;
     private final LiveGzip.Overdue overdue;
 
@@ -49,6 +53,7 @@ public final class Inputs implements Closeable {
         } else if (anyPipe && isLive(source)) {
             try (InputStream in = source.openRaw()) {
                 copies.put(source, Copy.ofRest(Spool.of(in, scratch)));
+                spooled.add(source);
             }
         }
     }
@@ -56,6 +61,11 @@ public final class Inputs implements Closeable {
     /** Has a live source tell its progress. */
     public void follow(Source source, Relay relay) {
         relays.put(source, relay);
+    }
+
+    /** Whether it was a pipe whose last line had no line end, as when its writer dies within a line. */
+    public boolean mayHaveBeenCut(Source source) {
+        return unended.contains(source);
     }
 
     public boolean isLive(Source source) {
@@ -69,7 +79,7 @@ public final class Inputs implements Closeable {
         boolean live = isLive(source);
         Relay relay = relays.get(source);
         try (Pipe pipe = live ? new Pipe(textOfPipe(source, relay)) : null;
-                InputStream in = pipe != null ? pipe : open(source)) {
+                LastByte in = new LastByte(pipe != null ? pipe : open(source))) {
             if (stamp != null) {
                 texts.takeUndated();
             }
@@ -91,6 +101,9 @@ public final class Inputs implements Closeable {
             int rows = live && stamp != null ? TableStamp.PIPED_ROWS : CHUNK_ROWS;
             for (Chunk chunk = reader.read(rows); chunk.rows() > 0; chunk = reader.read(rows)) {
                 add(load, file, dated(chunk, stamp, live), relay);
+            }
+            if (!in.endsLine() && (live || spooled.contains(source))) {
+                unended.add(source);
             }
         } catch (SuretyException e) {
             throw new SuretyException(e.code(), source.name() + ": " + e.detail());

@@ -2,10 +2,12 @@ package io.surety.cli.ingest;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.text.Chunk;
+import io.surety.text.FormulaGuard;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
@@ -14,6 +16,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,9 @@ public final class Report implements Closeable {
     private static final List<String> OWN_COLUMNS =
             List.of("refused_file", "refused_line", "refused_reason", "refused_detail", Chunk.SET_ASIDE);
 
+    private static final Pattern NUMBER = Pattern.compile("[-+]?[\\d.,]+([eE][-+]?\\d+)?");
+
+    private final List<Column> columns;
     private final List<String> files;
     private final @Nullable CsvWriter refusedRows;
     private final Map<Verdict, Long> counts = new EnumMap<>(Verdict.class);
@@ -30,7 +36,8 @@ public final class Report implements Closeable {
 
     public Report(StreamSchema schema, List<String> files, @Nullable Writer refused) {
         this.files = files;
-        refusedRows = refused == null ? null : CsvWriter.builder().build(refused);
+        columns = schema.columns();
+        refusedRows = refused == null ? null : CsvWriter.builder().quoteStrategy(FormulaGuard.QUOTES).build(refused);
         if (refusedRows != null) {
             refusedRows.writeRecord(Stream.concat(schema.columns().stream().map(Column::name), OWN_COLUMNS.stream())
                     .toList());
@@ -63,6 +70,12 @@ public final class Report implements Closeable {
         flush(verdicts.refused() > 0);
     }
 
+    /** Rows that are about to be added as duplicates, though nothing but their own first sending can have saved them. */
+    void countAsSaved(int rows) {
+        counts.merge(Verdict.SAVED, (long) rows, Long::sum);
+        counts.merge(Verdict.DUPLICATE, (long) -rows, Long::sum);
+    }
+
     /** Rows of which nothing says whether they are saved. */
     void addSkipped(int rows) {
         skipped += rows;
@@ -84,6 +97,10 @@ public final class Report implements Closeable {
         fields.addAll(
                 text.size() - 1,
                 List.of(files.get(file), Long.toString(line), run.verdict().wireName(), run.detail()));
+        for (int at = 0; at < fields.size(); at++) {
+            boolean isNumber = at < columns.size() && !columns.get(at).type().equals(ColumnType.VARCHAR) && NUMBER.matcher(fields.get(at)).matches();
+            fields.set(at, isNumber ? fields.get(at) : FormulaGuard.put(fields.get(at)));
+        }
         out.writeRecord(fields);
     }
 

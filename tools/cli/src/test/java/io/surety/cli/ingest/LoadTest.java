@@ -79,6 +79,7 @@ class LoadTest {
         StreamSchema schema = SCHEMA;
         long windowSeconds = 1;
         long shortWindowSeconds = 1;
+        boolean sendsTwice;
         long startMs;
         long closedMs;
         Runnable onFlush = () -> {};
@@ -93,6 +94,10 @@ class LoadTest {
 
         @Override
         public CompletableFuture<Verdicts> send(ReadingBatch batch) {
+            if (sendsTwice) {
+                sendsTwice = false;
+                var _ = send(batch);
+            }
             beforeSend.run();
             if (stalled != null) {
                 return stalled;
@@ -406,6 +411,15 @@ class LoadTest {
         assertThat(conclusion.getFirst())
                 .contains(Instant.ofEpochSecond(START + closed).toString());
         assertThat(String.join(" ", conclusion).contains("\"seal\"")).isEqualTo(staysOpen);
+    }
+
+    @Test
+    void rowsThatWereSentAgainAreNoDuplicatesOfThemselves() throws IOException, InterruptedException {
+        stream.sendsTwice = true;
+        keepOpen = true;
+        String text = file(Stream.of(0L, 1L, 1L, 2L));
+        assertThat(replay(text)).startsWith("3 saved, 1 duplicate");
+        assertThat(replay(text)).startsWith("0 saved, 4 duplicate");
     }
 
     @Test
