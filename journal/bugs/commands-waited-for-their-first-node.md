@@ -6,6 +6,6 @@
 
 **Fix.** `ClusterApi` asks the next node after 100 ms, until one can take clients. Commands put that one first, and calls stay with the node that last answered. `Progress.enrol` leaves a silent node after 0.5 s, and a starting Kafka task after 0.1 s.
 
-`read`, `query` and `export` still begin their lines at a random node, and wait 10 to 20 s if that one is frozen.
+`read`, `query` and `export` begin their lines at a random node, so they leave out those that the status calls unreachable.
 
 **Test.** `ClusterApiTest.aNodeThatServesIsFoundPastOneThatIsSilentAndOneThatDoesNot`.

@@ -117,7 +117,9 @@ class ReadingBackTest {
     }
 
     private void onceResultsHaveExpired() throws Exception {
-        site.api().applyAndGiveUp(MANIFEST.replace("contract: {ceiling: 6s}", "contract: {ceiling: 6s}\n    retain: 10s"), false);
+        site.api()
+                .applyAndGiveUp(
+                        MANIFEST.replace("contract: {ceiling: 6s}", "contract: {ceiling: 6s}\n    retain: 10s"), false);
         site.api().advanceClock("s", 1_800_000_200_000L);
         send("s", "text/csv", "meter,ts,n,load\nc,1800000200000000,1,7\n");
         site.api().advanceClock("s", 1_800_000_206_000L);

@@ -159,11 +159,12 @@ public record Cutter(Links links, ControlView control, long clusterId) {
 
     /** No snapshot depends on where it is, or on who is enrolled. */
     private static StreamEntry unplaced(StreamEntry stream) {
-        return stream.withRoster(Roster.EMPTY).withLayout(
-                stream.partitions().stream()
-                        .map(partition -> partition.withPlacement(NOWHERE))
-                        .toList(),
-                List.of());
+        return stream.withRoster(Roster.EMPTY)
+                .withLayout(
+                        stream.partitions().stream()
+                                .map(partition -> partition.withPlacement(NOWHERE))
+                                .toList(),
+                        List.of());
     }
 
     private <A> CompletableFuture<A> ask(

@@ -36,7 +36,9 @@ final class HttpFailures {
         String detail = ESCAPE.matcher(error.group(2))
                 .replaceAll(escape -> Matcher.quoteReplacement(escape.group().translateEscapes()));
         Matcher oldest = OLDEST.matcher(json).region(error.end(), json.length());
-        return oldest.lookingAt() ? new ExpiredException(detail, Long.parseLong(oldest.group(1))) : new SuretyException(ErrorCode.ofWireName(error.group(1)), detail);
+        return oldest.lookingAt()
+                ? new ExpiredException(detail, Long.parseLong(oldest.group(1)))
+                : new SuretyException(ErrorCode.ofWireName(error.group(1)), detail);
     }
 
     static SuretyException unreachable(URI node, IOException failure) {

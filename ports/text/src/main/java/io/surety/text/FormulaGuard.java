@@ -32,7 +32,9 @@ public final class FormulaGuard {
 
     /** Where a field starts without its guard. */
     static int skip(char[] text, int from, int to) {
-        boolean guarded = from < to && text[from] == '\'' && GUARDED.matcher(new String(text, from, to - from)).lookingAt();
+        boolean guarded = from < to
+                && text[from] == '\''
+                && GUARDED.matcher(new String(text, from, to - from)).lookingAt();
         return guarded ? from + 1 : from;
     }
 }

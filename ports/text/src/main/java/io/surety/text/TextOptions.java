@@ -47,8 +47,35 @@ public record TextOptions(
             StandardCharsets.UTF_8, List.of(), null, 0, DecimalMark.UNSTATED, null, null, null, Map.of(), false, false);
 
     /** For a text that is taken as it is. */
-    public TextOptions(Charset charset, List<String> columns, @Nullable Character separator, int skipLines, DecimalMark decimalMark, @Nullable String timeFormat, @Nullable ZoneId timeZone, @Nullable RepeatedHour repeatedHour, Map<String, String> constants, boolean autoSequence, boolean keepText, @Nullable DoubtfulHour doubtfulHour, @Nullable Quotes quotes) {
-        this(charset, columns, separator, skipLines, decimalMark, timeFormat, timeZone, repeatedHour, constants, autoSequence, keepText, doubtfulHour, quotes, false);
+    public TextOptions(
+            Charset charset,
+            List<String> columns,
+            @Nullable Character separator,
+            int skipLines,
+            DecimalMark decimalMark,
+            @Nullable String timeFormat,
+            @Nullable ZoneId timeZone,
+            @Nullable RepeatedHour repeatedHour,
+            Map<String, String> constants,
+            boolean autoSequence,
+            boolean keepText,
+            @Nullable DoubtfulHour doubtfulHour,
+            @Nullable Quotes quotes) {
+        this(
+                charset,
+                columns,
+                separator,
+                skipLines,
+                decimalMark,
+                timeFormat,
+                timeZone,
+                repeatedHour,
+                constants,
+                autoSequence,
+                keepText,
+                doubtfulHour,
+                quotes,
+                false);
     }
 
     /** Leaves doubtful hours and quotes unsettled. */

@@ -66,7 +66,7 @@ final class ExportCommand implements Callable<Integer> {
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("--out must end in .parquet or .csv"));
         ExportFile file = ExportFile.of(out);
-        ClusterApi api = cluster.wholeCluster();
+        ClusterApi api = cluster.liveNodes();
         SqlTable table = Tables.find(api, name);
         if (table.kind() == SqlTable.Kind.TASK) {
             writeResults(api, table, file.partial(), format);
@@ -147,13 +147,18 @@ final class ExportCommand implements Callable<Integer> {
         ClusterStatus status = Documents.status(api);
         Optional<BigDecimal> clock = TaskClock.of(status, name);
         if (clock.isPresent() && until > clock.get().longValue()) {
-            throw new SuretyException(ErrorCode.CONFLICT, "--until is in the future: the clock of " + name + " shows " + clock.get().longValue() + ". Leave it out to export through the newest result.");
+            throw new SuretyException(
+                    ErrorCode.CONFLICT,
+                    "--until is in the future: the clock of " + name + " shows "
+                            + clock.get().longValue() + ". Leave it out to export through the newest result.");
         }
-        var _ = CompletableFuture.runAsync(() -> {
-            if (!finished) {
-                Progress.logWithTime("Still reading, or waiting for, the results through " + until);
-            }
-        }, CompletableFuture.delayedExecutor(WAIT_TOLD_AFTER.toSeconds(), TimeUnit.SECONDS));
+        var _ = CompletableFuture.runAsync(
+                () -> {
+                    if (!finished) {
+                        Progress.logWithTime("Still reading, or waiting for, the results through " + until);
+                    }
+                },
+                CompletableFuture.delayedExecutor(WAIT_TOLD_AFTER.toSeconds(), TimeUnit.SECONDS));
     }
 
     private Optional<Long> newestResult(ClusterApi api) throws InterruptedException {

@@ -122,6 +122,7 @@ final class FileLayout {
                 autoSequence,
                 keepText,
                 TextOptions.DoubtfulHour.named(doubtfulHour),
-                TextOptions.Quotes.named(quotes), true);
+                TextOptions.Quotes.named(quotes),
+                true);
     }
 }

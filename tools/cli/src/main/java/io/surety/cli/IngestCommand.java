@@ -153,7 +153,8 @@ final class IngestCommand implements Callable<Integer> {
                 conclusion.addAll(load.conclusion());
                 sources.stream()
                         .filter(source -> inputs.mayHaveBeenCut(source) && formatOf(source) == TextReader.Format.CSV)
-                        .forEach(source -> conclusion.add("Warning: the last line of " + source.name() + " has no line end. If its writer died there, its last value was read cut short."));
+                        .forEach(source -> conclusion.add("Warning: the last line of " + source.name()
+                                + " has no line end. If its writer died there, its last value was read cut short."));
                 if (progress != null) {
                     conclude(progress, writer, piped);
                 }

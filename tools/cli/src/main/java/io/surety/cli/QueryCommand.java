@@ -44,7 +44,7 @@ final class QueryCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ResultPrinter printer = new ResultPrinter(format, rowsShown);
-        ClusterApi api = cluster.wholeCluster();
+        ClusterApi api = cluster.liveNodes();
         long first = Math.ceilDiv(from.toEpochMilli(), 1000);
         try (Query query = Query.of(api.urls(), api.credentials(), sql, first, until.getEpochSecond())) {
             Optional<String> line = query.next();

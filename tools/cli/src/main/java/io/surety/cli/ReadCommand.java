@@ -26,7 +26,7 @@ final class ReadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         OutputStream out = new BufferedOutputStream(System.out, 1 << 16);
-        try (Past past = range.open(cluster.wholeCluster(), name)) {
+        try (Past past = range.open(cluster.liveNodes(), name)) {
             for (Optional<String> line = past.next();
                     line.isPresent() && !System.out.checkError();
                     line = past.next()) {

@@ -140,7 +140,9 @@ final class ResultPrinter {
     }
 
     private static List<String> cells(JsonNode array) {
-        return array.valueStream().map(value -> value.isString() ? FormulaGuard.put(text(value)) : text(value)).toList();
+        return array.valueStream()
+                .map(value -> value.isString() ? FormulaGuard.put(text(value)) : text(value))
+                .toList();
     }
 
     private static List<String> texts(JsonNode array) {

@@ -25,7 +25,8 @@ class ResultPrinterTest {
 
     @Test
     void csvHasNoFormula() {
-        assertThat(new ResultPrinter(Format.CSV, 0).render(RESULT.replace("\"c\", null", "\"=1+2\", -5"))).contains(",'=1+2,-5,");
+        assertThat(new ResultPrinter(Format.CSV, 0).render(RESULT.replace("\"c\", null", "\"=1+2\", -5")))
+                .contains(",'=1+2,-5,");
     }
 
     @Test

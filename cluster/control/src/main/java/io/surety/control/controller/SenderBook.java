@@ -59,7 +59,9 @@ final class SenderBook {
 
     void follow(StreamEntry newer) {
         stream = newer;
-        bytes = newer.roster().senders().stream().mapToLong(sender -> Roster.bytesOf(sender.id())).sum();
+        bytes = newer.roster().senders().stream()
+                .mapToLong(sender -> Roster.bytesOf(sender.id()))
+                .sum();
         Map<String, Entry> before = entries;
         entries = new HashMap<>();
         slowestFirst.clear();

@@ -117,7 +117,10 @@ final class SenderDesk {
     /** Enrolments that are being committed may pass the limit by a little. */
     private void requireRoomFor(String sender) {
         if (books.values().stream().mapToLong(SenderBook::bytes).sum() + Roster.bytesOf(sender) > Roster.MOST_BYTES) {
-            throw new SuretyException(ErrorCode.CONFLICT, "the senders of all streams may take " + (Roster.MOST_BYTES >> 20) + " MiB; delete some, shorten their ids, or let several share an id");
+            throw new SuretyException(
+                    ErrorCode.CONFLICT,
+                    "the senders of all streams may take " + (Roster.MOST_BYTES >> 20)
+                            + " MiB; delete some, shorten their ids, or let several share an id");
         }
     }
 

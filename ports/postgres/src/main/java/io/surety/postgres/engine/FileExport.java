@@ -2,7 +2,6 @@ package io.surety.postgres.engine;
 
 import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.Literals;
-import io.surety.protocol.ColumnType;
 import io.surety.text.FormulaGuard;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -64,7 +63,9 @@ public final class FileExport implements DuckDBTableFunction<Boolean, Boolean, O
                     .formatted(
                             selected,
                             Literals.quote(file.toAbsolutePath().toString()),
-                            format == Format.CSV ? "FORMAT csv, HEADER, QUOTE '', ESCAPE ''" : "FORMAT parquet, COMPRESSION zstd"));
+                            format == Format.CSV
+                                    ? "FORMAT csv, HEADER, QUOTE '', ESCAPE ''"
+                                    : "FORMAT parquet, COMPRESSION zstd"));
         } catch (SQLException e) {
             if (failure != null) {
                 throw failure;
@@ -79,17 +80,24 @@ public final class FileExport implements DuckDBTableFunction<Boolean, Boolean, O
         String header = FormulaGuard.put(column.name());
         String field = switch (column.type().kind()) {
             case VARCHAR -> fieldOf(name);
-            case TIMESTAMP -> "rtrim(rtrim((epoch_ms(%s)::DECIMAL(24,0) * %s::DECIMAL(10,3))::VARCHAR, '0'), '.')"
-                .formatted(name, BigDecimal.ONE.movePointLeft(table.timeScale()).toPlainString());
+            case TIMESTAMP ->
+                "rtrim(rtrim((epoch_ms(%s)::DECIMAL(24,0) * %s::DECIMAL(10,3))::VARCHAR, '0'), '.')"
+                        .formatted(
+                                name,
+                                BigDecimal.ONE.movePointLeft(table.timeScale()).toPlainString());
             default -> name;
         };
-        return field + " AS " + Syntax.quoted(NEEDS_QUOTES.matcher(header).find() ? '"' + header.replace("\"", "\"\"") + '"' : header);
+        return field + " AS "
+                + Syntax.quoted(
+                        NEEDS_QUOTES.matcher(header).find() ? '"' + header.replace("\"", "\"\"") + '"' : header);
     }
 
     /** DuckDB would put quotes around all texts, or else not around a {@code \N}, which a loader may take for a null. */
     private static String fieldOf(String text) {
-        String guarded = "(CASE WHEN regexp_matches(%1$s, %2$s) THEN '''' || %1$s ELSE %1$s END)".formatted(text, Literals.quote(FormulaGuard.NEEDS_GUARD));
-        return "CASE WHEN regexp_matches(%1$s, %2$s) THEN '\"' || replace(%3$s, '\"', '\"\"') || '\"' ELSE %3$s END".formatted(text, Literals.quote(NEEDS_QUOTES.pattern()), guarded);
+        String guarded = "(CASE WHEN regexp_matches(%1$s, %2$s) THEN '''' || %1$s ELSE %1$s END)"
+                .formatted(text, Literals.quote(FormulaGuard.NEEDS_GUARD));
+        return "CASE WHEN regexp_matches(%1$s, %2$s) THEN '\"' || replace(%3$s, '\"', '\"\"') || '\"' ELSE %3$s END"
+                .formatted(text, Literals.quote(NEEDS_QUOTES.pattern()), guarded);
     }
 
     @Override

@@ -37,7 +37,9 @@ public final class Report implements Closeable {
     public Report(StreamSchema schema, List<String> files, @Nullable Writer refused) {
         this.files = files;
         columns = schema.columns();
-        refusedRows = refused == null ? null : CsvWriter.builder().quoteStrategy(FormulaGuard.QUOTES).build(refused);
+        refusedRows = refused == null
+                ? null
+                : CsvWriter.builder().quoteStrategy(FormulaGuard.QUOTES).build(refused);
         if (refusedRows != null) {
             refusedRows.writeRecord(Stream.concat(schema.columns().stream().map(Column::name), OWN_COLUMNS.stream())
                     .toList());
@@ -98,7 +100,9 @@ public final class Report implements Closeable {
                 text.size() - 1,
                 List.of(files.get(file), Long.toString(line), run.verdict().wireName(), run.detail()));
         for (int at = 0; at < fields.size(); at++) {
-            boolean isNumber = at < columns.size() && !columns.get(at).type().equals(ColumnType.VARCHAR) && NUMBER.matcher(fields.get(at)).matches();
+            boolean isNumber = at < columns.size()
+                    && !columns.get(at).type().equals(ColumnType.VARCHAR)
+                    && NUMBER.matcher(fields.get(at)).matches();
             fields.set(at, isNumber ? fields.get(at) : FormulaGuard.put(fields.get(at)));
         }
         out.writeRecord(fields);

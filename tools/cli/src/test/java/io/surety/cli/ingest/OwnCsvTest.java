@@ -28,17 +28,33 @@ import org.junit.jupiter.api.io.TempDir;
 /** The CSV that Surety writes has no formula, and loads again as it was. */
 class OwnCsvTest {
     private static final List<Column> COLUMNS = List.of(
-            new Column("ts", ColumnType.TIMESTAMP), new Column("id", ColumnType.BIGINT), new Column("label", ColumnType.VARCHAR));
+            new Column("ts", ColumnType.TIMESTAMP),
+            new Column("id", ColumnType.BIGINT),
+            new Column("label", ColumnType.VARCHAR));
     private static final StreamSchema TABLE = new StreamSchema(
             COLUMNS, 0, List.of(1), -1, 1_000_000_000, null, 5000, 10_000, 600_000, StreamSchema.Kind.TABLE);
     private static final TextOptions OPTIONS = new TextOptions(
-            UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true, null, null, true);
+            UTF_8,
+            List.of(),
+            null,
+            0,
+            TextOptions.DecimalMark.UNSTATED,
+            null,
+            null,
+            null,
+            Map.of(),
+            false,
+            true,
+            null,
+            null,
+            true);
 
     @TempDir
     Path dir;
 
     private static Chunk read(String csv) throws IOException {
-        return TextReader.open(TextReader.Format.CSV, csv.getBytes(UTF_8), TABLE, OPTIONS).read(100);
+        return TextReader.open(TextReader.Format.CSV, csv.getBytes(UTF_8), TABLE, OPTIONS)
+                .read(100);
     }
 
     @Test
@@ -49,7 +65,8 @@ class OwnCsvTest {
                 .collect(Collectors.joining());
         Iterator<byte[]> pieces = List.of(lines.getBytes(UTF_8)).iterator();
         SqlTable table = new SqlTable("t", SqlTable.Kind.TABLE, COLUMNS, List.of(), false, 0, 3);
-        new FileExport(table, () -> pieces.hasNext() ? pieces.next() : new byte[0], _ -> {}).write(dir.resolve("t.csv"), FileExport.Format.CSV);
+        new FileExport(table, () -> pieces.hasNext() ? pieces.next() : new byte[0], _ -> {})
+                .write(dir.resolve("t.csv"), FileExport.Format.CSV);
 
         String csv = Files.readString(dir.resolve("t.csv"));
         assertThat(csv.replace("1,-7,", "")).isEqualTo("""
@@ -68,7 +85,8 @@ class OwnCsvTest {
                 """);
         Chunk loaded = read(csv);
         assertThat(loaded.invalid()).isEmpty();
-        assertThat(Arrays.copyOf(loaded.readings().strings(2), labels.size() - 1)).containsExactlyElementsOf(labels.subList(0, labels.size() - 1));
+        assertThat(Arrays.copyOf(loaded.readings().strings(2), labels.size() - 1))
+                .containsExactlyElementsOf(labels.subList(0, labels.size() - 1));
     }
 
     @Test
@@ -78,7 +96,8 @@ class OwnCsvTest {
             report.addInvalid(0, read("ts,id,label\n=now(),-7,=1+2\n"));
         }
         assertThat(refused.toString().lines().toList().getLast()).startsWith("'=now(),-7,'=1+2,");
-        assertThat(read(refused.toString().replace("'=now()", "1")).readings().strings(2)[0]).isEqualTo("=1+2");
+        assertThat(read(refused.toString().replace("'=now()", "1")).readings().strings(2)[0])
+                .isEqualTo("=1+2");
     }
 
     @Test

@@ -213,7 +213,9 @@ public final class Capacity {
 
     /** Senders are no definitions, and have a limit of their own. */
     private static long bytesOf(ClusterMap map) {
-        List<StreamEntry> streams = map.streams().stream().map(stream -> stream.withRoster(Roster.EMPTY)).toList();
+        List<StreamEntry> streams = map.streams().stream()
+                .map(stream -> stream.withRoster(Roster.EMPTY))
+                .toList();
         return CatalogSize.bytesOf(List.of(streams, map.tasks(), map.vertices()), Long.MAX_VALUE);
     }
 }
