@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -37,7 +38,7 @@ class ProgressTest {
     private HttpServer node;
     private ClusterApi cluster;
 
-    /** The one that enrols; 0 for a node that knows of none. */
+    /** The one that enrols; 0 for a node that knows of none, and -1 for one that no sender can give. */
     private volatile long stamp;
 
     @BeforeEach
@@ -139,9 +140,11 @@ class ProgressTest {
 
     @Test
     void itIsEnrolledOnlyOnceItHasGivenTheNodesStamp() throws Exception {
+        stamp = -1;
+        assertThatThrownBy(() -> Progress.enrol(cluster.withPatience(Duration.ZERO), "s", "gate 7/a"))
+                .isInstanceOf(SuretyException.class);
         stamp = 77;
         try (Progress progress = enrol()) {
-            assertThat(calls).hasSizeGreaterThanOrEqualTo(2);
             assertThat(progress.isEnrolled()).isTrue();
         }
     }
