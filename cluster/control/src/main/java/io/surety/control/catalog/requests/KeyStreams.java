@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -37,8 +36,8 @@ final class KeyStreams {
 
     /** Two columns of one name may still mean different things, so a pattern must leave no choice. */
     List<String> ofNew(TokenScope scope) {
-        SortedSet<String> named = namedBy(scope);
-        SortedSet<String> alike = withKeysLike(named, reachedBy(scope, _ -> true));
+        Set<String> named = namedBy(scope);
+        Set<String> alike = withKeysLike(named, reachedBy(scope, _ -> true));
         if (columnsOf(named).size() > 1 || alike.size() != Math.max(1, named.size())) {
             String choices = alike.stream()
                     .map(stream -> stream + (columns.containsKey(stream) ? " (" + columns.get(stream) + ")" : ""))
@@ -59,23 +58,23 @@ final class KeyStreams {
      * @return none if it could be the key of different columns
      */
     List<String> ofStored(TokenScope scope, Set<String> later) {
-        SortedSet<String> named = namedBy(scope);
-        SortedSet<String> alike = withKeysLike(named, reachedBy(scope, name -> !later.contains(name)));
+        Set<String> named = namedBy(scope);
+        Set<String> alike = withKeysLike(named, reachedBy(scope, name -> !later.contains(name)));
         return named.isEmpty() && columnsOf(alike).size() > 1 ? List.of() : List.copyOf(alike);
     }
 
     /** By whole names. A stream to send to need not exist yet. */
-    private SortedSet<String> namedBy(TokenScope scope) {
-        SortedSet<String> named = new TreeSet<>();
+    private Set<String> namedBy(TokenScope scope) {
+        Set<String> named = new TreeSet<>();
         scope.read().forEach(name -> named.addAll(keyedBy.getOrDefault(name, Set.of())));
         scope.ingest().stream().filter(name -> !name.contains("*")).forEach(named::add);
         return named;
     }
 
     /** Patterns that match nothing could come to match any stream, or a task of it. */
-    private SortedSet<String> reachedBy(TokenScope scope, Predicate<String> counts) {
-        SortedSet<String> then = new TreeSet<>();
-        SortedSet<String> now = new TreeSet<>(namedBy(scope));
+    private Set<String> reachedBy(TokenScope scope, Predicate<String> counts) {
+        Set<String> then = new TreeSet<>();
+        Set<String> now = new TreeSet<>(namedBy(scope));
         keyedBy.forEach((name, streams) -> {
             if (scope.reads(name) || (columns.containsKey(name) && scope.sends(name))) {
                 (counts.test(name) ? then : now).addAll(streams);
@@ -85,9 +84,9 @@ final class KeyStreams {
     }
 
     /** The named streams, and those others whose key column has the same name. With none named, all the others. */
-    private SortedSet<String> withKeysLike(Set<String> named, Set<String> others) {
+    private Set<String> withKeysLike(Set<String> named, Set<String> others) {
         Set<String> wanted = columnsOf(named);
-        SortedSet<String> alike = new TreeSet<>(named);
+        Set<String> alike = new TreeSet<>(named);
         others.stream()
                 .filter(stream -> named.isEmpty() || wanted.contains(columns.get(stream)))
                 .forEach(alike::add);
@@ -100,7 +99,7 @@ final class KeyStreams {
 
     /** A task may have a stream's name. */
     private static Set<String> both(Set<String> one, Set<String> other) {
-        SortedSet<String> all = new TreeSet<>(one);
+        Set<String> all = new TreeSet<>(one);
         all.addAll(other);
         return all;
     }
