@@ -179,7 +179,7 @@ final class WrongPlans {
         control.loop()
                 .when(
                         Async.call(platform.controllerLoop(), () -> CompletableFuture.completedFuture(planning.get())),
-                        then::accept);
+                        then);
     }
 
     private void commit(Consumer<Draft> change) {
