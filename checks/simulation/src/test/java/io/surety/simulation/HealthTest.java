@@ -44,6 +44,17 @@ class HealthTest {
     }
 
     @Test
+    void soDoesAControllerThatIsSlowToReport() {
+        startLive();
+        int controller = homes.cluster.indexOf(homes.cluster.status(0).controller());
+        homes.cluster.machine(controller).setControlTaskCostUs(100_000);
+
+        assertThat(watch((controller + 1) % 3))
+                .anyMatch(status -> status.reasons().contains("the controller does not answer"))
+                .allMatch(ClusterStatus::healthy);
+    }
+
+    @Test
     void aRestartedNodeIsNotHealthyUntilItHasLoadedWhatItsPeersHave() {
         startLive();
         homes.cluster.machine(2).kill();

@@ -204,6 +204,10 @@ final class Member {
 
     CompletableFuture<ClusterStatus> status() {
         Set<String> harmless = ConcurrentHashMap.newKeySet();
+        if (hasCaughtUp) {
+            // Readings need no controller, and a slow one would fail every node at once.
+            harmless.add(StatusReport.NO_CONTROLLER);
+        }
         return StatusReport.of(services, address, formation.identity(), waitingFor(harmless::add), harmless);
     }
 

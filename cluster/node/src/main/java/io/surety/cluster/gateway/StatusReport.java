@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds what a node says of itself and of its cluster. */
 public final class StatusReport {
+    public static final String NO_CONTROLLER = "the controller does not answer";
+
     private static final int MAX_REASONS = 20;
     private static final long REPORT_PATIENCE_MS = 500;
 
@@ -85,7 +87,7 @@ public final class StatusReport {
                         reasons.add(links.peers().cutOffError().detail());
                     }
                     if (report.isEmpty()) {
-                        reasons.add("the controller does not answer");
+                        reasons.add(NO_CONTROLLER);
                     }
                     reasons.addAll(local);
                     ControlState state = Queries.without(services.control().state());
