@@ -167,7 +167,8 @@ public final class Progress implements AutoCloseable {
     /** To enrol takes two calls, of which the first fetches the stamp. */
     private void tellOnce(long told) throws InterruptedException {
         try {
-            if (!put(told) && !put(told)) {
+            boolean stampWasCurrent = put(told);
+            if (!stampWasCurrent && !put(told)) {
                 throw SuretyException.unavailable("the enrolment was overtaken by a dismissal");
             }
             timeout = FIRST_TIMEOUT;

@@ -118,7 +118,7 @@ final class Declarations implements AutoCloseable {
                 }
             });
             // Only whole seconds count.
-            nextMoment = next.moment.plusSeconds(1).minusNanos(through.getNano());
+            nextMoment = next.moment.plusMillis(1000 - Math.floorMod(through.toEpochMilli(), 1000));
             mark = null;
         }
     }
