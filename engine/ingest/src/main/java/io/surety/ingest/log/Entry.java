@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * What a leader writes to a partition's log. The parts apply in this order, and a stale one changes nothing.
  *
- * @param version of its format. Only those that a leader may write can be encoded.
+ * @param version of its format. An older one than a leader may write is encoded as the oldest that it may.
  * @param terms all of the stream's, or none if the leader has no news of them
  * @param answeredBeforeMs the leader has answered every batch that reached it before this time
  * @param nullable all the stream's columns that may be null, or none if the leader has no news of them
@@ -28,7 +28,8 @@ public record Entry(
         List<Column> nullable) {
 
     public byte[] encode(int expectedBytes) {
-        ByteWriter out = new ByteWriter(128 + 96 * commands.size() + expectedBytes).putByte(version);
+        ByteWriter out = new ByteWriter(128 + 96 * commands.size() + expectedBytes)
+                .putByte(Math.clamp(version, Formats.FIRST_LEVELS_VERSION, Formats.VERSION));
         Formats.writeTerms(out, terms);
         room.write(out.putBoolean(wallClock));
         Formats.writeList(out, commands, command -> command.write(out));
