@@ -13,6 +13,8 @@
 **Tests.** In `NoticesTest`, five of six cases of `aWriterThatIsShortOfCpuGivesNoticeWhenANodeFreezes` fail on the loop's clock. Without the early notice only a seed of `throughRandomFaultsNoReadingIsRefusedAndResultsRecover` fails. `SlowNoticesTest.aNoticeAboutASecondThatIsNearlyDueIsPassedOnAtOnce` has the node's part.
 They replace `StarvedWriterTest`, which slept.
 
+The tester's script then lost nothing in 72 sends, through three freezes. Its control was not run.
+
 **Cost.** A writer that keeps missing turns of 250 ms gives notices all the time, so on an uneven fleet results wait for its word.
 
 **Left.** One whose turns are so far apart that a reading's second closes between two is a paused writer. Only declared progress covers that.

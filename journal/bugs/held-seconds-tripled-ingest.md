@@ -15,7 +15,7 @@
 - A dense second is not packed in its first 6 s, unless three quarters of the room are taken.
 - The leader searches spills by the batch's ids, within the task that took it in. Only a search of over 4,096 rows or 32 seconds goes the old way.
 
-The first two change what replicas are charged, so they come with version 9 of entries and snapshots, at level 2. The third needs no level.
+The first two change what replicas are charged, so they come with version 9 of entries and snapshots, at level 2. The last needs no level.
 
 | option | why not |
 | --- | --- |
@@ -24,5 +24,12 @@ The first two change what replicas are charged, so they come with version 9 of e
 | Never pack a second that is not due | With a long `lateness` or `ahead`, nothing could spill. |
 
 **Tests.** In `TilePagesTest`, `aSecondIsNotPackedWhileItFills` and `aResendDecodesNoPage` fail at version 8, and `aBatchKeepsItsIdsThoughSecondsHaveSpilled` with the old search. Another checks verdicts, blocks and replay with the level raised before a hold, in it, and never.
+
+**Measured** in one simulated partition, by its thread's CPU time, on a very busy machine: 100,000 keys, 50 open seconds, and 5% of rows resent within 20 s. These are three alternating runs, the first of them cold. All three columns have the new search of spills. The tester's real cluster was not run again with the fix.
+
+| ns a reading | room for all | spilling, version 8 | spilling, version 9 |
+| --- | --- | --- | --- |
+| ingest | 85; 48; 64 | 249; 91; 97 | 85; 59; 77 |
+| closing | 15; 9; 9 | 33; 22; 25 | 15; 13; 19 |
 
 **Left.** A tile of over 256 KB, which takes a few very busy keys, is packed the old way. So is everything until `finalize`.

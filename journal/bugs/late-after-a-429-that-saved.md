@@ -6,4 +6,4 @@
 
 **Fix.** A 429 that comes after judging ends with `Verdicts.PARTLY_SAVED`, and the writer counts that attempt as one of unknown outcome. So the future fails, as after a lost reply. Only the words of an error changed, so both sides work with 0.4.0, as they did.
 
-**Tests.** `SpillingTest.anOverloadSaysIfRowsMayHaveBeenSaved` and `StreamWriterTest.orIfAnOverloadCameAfterRowsWereSaved`.
+**Tests.** `SpillingTest.anOverloadSaysIfRowsMayHaveBeenSaved` and `StreamWriterTest.orIfAnOverloadCameAfterRowsWereSaved`. The second was seen to fail without the fix. The tester's script was not run again.
