@@ -10,4 +10,4 @@
 
 **Left.** A removed pod's name cannot join again. The list of removed ids is also a counter, and shuts out old disks, so taking an id off it needs a design of its own.
 
-**Test.** `KubernetesTest` checks the two settings. It does not run the controller.
+**Test.** `KubernetesTest` checks the two settings. It does not run the controller, and I did not run the new file or the loop under one. `RemovedNameTest` is expected to fail.
