@@ -8,6 +8,8 @@
 
 Passing that limit as `not_past` would have closed an hour of the next file. The longest gap would have let one outage in the data close a month.
 
+Nodes of 0.4.0 name only the latest end. If a new command talks to one and that window stays open, shorter ones do too. Nothing is lost, and a `seal` closes them.
+
 **Cost.** One more call of the clock. A load that ends early in a day no longer gives that day's result.
 
 **Test.** `LoadTest.aLastWindowIsClosedOnlyIfTheDataNearlyReachesItsEnd`.

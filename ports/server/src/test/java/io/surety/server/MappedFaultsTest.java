@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Mapped messages that meet a change of their mapping, the close of their second, or the end of their connection. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -661,6 +662,41 @@ class MappedFaultsTest {
         publishWithNoRelease();
         stop(other);
         assertThat(countAfterDup(client)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "rows with their own times are judged again", withExceptions = AssertionError.class)
+    void aMessageThatIsKeptAsFutureDoesNotCountWhenItIsSentAgain() throws IOException {
+        map("{topic: timed, csv: [ts, home, load]}");
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        CompletableFuture<Boolean> kept = new CompletableFuture<>();
+        gateway.kept.hasRoom = _ -> {
+            asked.complete(null);
+            return kept;
+        };
+        MqttClient first = connectAsVersion3();
+        first.publish(1, EXACTLY_ONCE, "timed", "30,1,1".getBytes(UTF_8));
+        asked.join();
+        var _ = connectAsVersion3();
+        while (first.read() != null) {
+            // Its session has been taken over before the message was answered.
+        }
+        kept.complete(true);
+
+        setClock(30_000);
+        MqttMessage answer = null;
+        for (int resends = 0; resends < 10 && answer == null; resends++) {
+            MqttClient again = connectAsVersion3();
+            again.publishAgain(1, EXACTLY_ONCE, "timed", "30,1,1");
+            answer = again.read();
+        }
+        assertThat(gateway.saved).isEmpty();
+    }
+
+    private MqttClient connectAsVersion3() throws IOException {
+        MqttClient connected = new MqttClient(server.mqttPort(), MqttVersion.MQTT_3_1_1, "old-plug");
+        open.add(connected);
+        return connected;
     }
 
     @Test
