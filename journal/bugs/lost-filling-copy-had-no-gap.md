@@ -13,3 +13,5 @@
 **Cost.** A needless gap if a host that never voted restarts in the seconds for which a group recovers from a removal.
 
 **Test.** `FillingVoterTest.whatIsLostWithItAndTheLeaderHasAGap`, which failed before.
+
+**On real nodes, the fix is not confirmed.** Three runs of the tester's script on a crowded machine gave no verdict. One never seated N, and two had no result, as one of the tester's had. The second was traced: tasks had counted seconds that B lacked, and `LostSlides` gives those up only once every replica has answered, L included. The status says to start it. That wait is safe, but lasts until L is started or removed.

@@ -13,4 +13,4 @@
 **Test.** `DoubtsTest.andThoseOfASparseStreamWithALongLateness`, whose three cases failed before.
 `RandomLossesTest` draws sparse streams through a return of all disks, and all its six seeds fail without the fix.
 
-**What is left.** The second in which the stop began may have some of its readings. If the rule for holds finds it no shorter than usual, it counts as filled. `RandomLossesTest` leaves that second empty.
+**What is left.** The second in which the stop began may have some of its readings. If the rule for holds finds it no shorter than usual, it counts as filled. The seeds of `RandomLossesTest` leave that second empty, and `evenTheSecondInWhichTheyWereCopied` is expected to fail.

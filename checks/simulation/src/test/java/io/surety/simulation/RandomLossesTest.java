@@ -12,8 +12,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Through more than a cluster survives, each result counts every acknowledged reading, or is labelled. */
@@ -77,23 +79,46 @@ class RandomLossesTest {
         start(seed, ", outage: {below: 0.95, lateness: 90s}");
         double share = 0.1 + 0.4 * random.nextDouble();
         sendSparsely(random.nextInt(30), share);
-        List<SimulatedDisk.Copy> copies = IntStream.range(0, 3)
-                .mapToObj(node -> grid.cluster.machine(node).disk().copy())
-                .toList();
+        List<SimulatedDisk.Copy> copies = copyAll();
         sendSparsely(2, 0);
         sendUntilSaved(1);
         sendSparsely(1 + random.nextInt(8), share);
+        long last = now();
+        returnTo(copies);
+        sendSparsely(10, share);
+
+        assertThat(labelledThrough(last, 90)).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a second with its usual readings counts as filled", withExceptions = AssertionError.class)
+    void evenTheSecondInWhichTheyWereCopied() {
+        start(1, ", outage: {below: 0.95, lateness: 90s}");
+        grid.simulation.runFor(1_100 - grid.simulation.nowMs() % 1_000);
+        sendSparsely(40, 1);
+        sendUntilSaved(1);
+        List<SimulatedDisk.Copy> copies = copyAll();
+        sendUntilSaved(3);
+        long last = now();
+        returnTo(copies);
+
+        labelledThrough(last, 100);
+    }
+
+    private List<SimulatedDisk.Copy> copyAll() {
+        return IntStream.range(0, 3)
+                .mapToObj(node -> grid.cluster.machine(node).disk().copy())
+                .toList();
+    }
+
+    private void returnTo(List<SimulatedDisk.Copy> copies) {
         for (int node = 0; node < 3; node++) {
             grid.cluster.machine(node).kill();
             grid.cluster.machine(node).disk().restore(copies.get(node));
         }
-        long last = now();
         grid.run(1);
         IntStream.range(0, 3).forEach(grid.cluster::restart);
         grid.cluster.awaitServing();
-        sendSparsely(10, share);
-
-        assertThat(labelledThrough(last, 90)).isPositive();
     }
 
     private void start(long seed, String terms) {
