@@ -60,7 +60,7 @@ class ArchitectureTest {
                     "protocol platform storage consensus ingest query operators api mesh dataflow control backup"),
             entry("text", "protocol query api"),
             entry("server", "protocol platform platform.host query sql api control text"),
-            entry("postgres", "protocol query api server"),
+            entry("postgres", "protocol query api text server"),
             entry("kafka", "protocol client text"),
             entry("bench", "protocol client workload reference"),
             entry(
