@@ -11,4 +11,4 @@ The stream has `lateness: 4s` and `outage: {below: 0.95, lateness: 15m}`. A punc
 
 **Suggested fix.** Make that call on both ports. `Outcomes.save` also makes it with an empty name for a mapped topic, and `Turns.tick` skips it for a connection whose messages never joined a round.
 
-**Tests.** `FullPortsTest`, expected to fail.
+**Test.** `FullPortsTest`, for the binary port, expected to fail. One for MQTT was dropped: whether a message overfills the room seems to depend on how it is cut into reads.

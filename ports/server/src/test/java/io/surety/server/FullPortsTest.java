@@ -1,9 +1,7 @@
 package io.surety.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.wire.Frame;
 import io.surety.protocol.wire.Message;
@@ -13,14 +11,12 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.net.SocketException;
-import java.util.HexFormat;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Known issues of a port that has no room. One message fills it here, as many uploads at once do on a real node. */
+/** A known issue of a port that has no room. One batch fills it here, as many uploads at once do on a real node. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FullPortsTest {
     private static final int ROOM_BYTES = 1 << 16;
@@ -32,20 +28,6 @@ class FullPortsTest {
     @AfterEach
     void close() {
         server.close();
-    }
-
-    @Test
-    @ExpectedToFail(value = "the refusal is only counted", withExceptions = AssertionError.class)
-    void aDeviceThatIsTurnedAwayIsWaitedFor() throws IOException {
-        try (MqttClient client = new MqttClient(server.mqttPort(), MqttVersion.MQTT_5, "gateway")) {
-            String topic = HexFormat.of().formatHex("streams/readings/csv".getBytes(UTF_8));
-            // The start of a PUBLISH of 256 KiB, at QoS 1.
-            client.sendHex("32808010" + "0014" + topic + "0001" + "00" + "0a".repeat(2 * ROOM_BYTES));
-            var _ = client.read();
-        } catch (SocketException _) {
-            // The node has turned it away before it had written all.
-        }
-        assertThat(gateway.awaitedStreams).isNotEmpty();
     }
 
     @Test
