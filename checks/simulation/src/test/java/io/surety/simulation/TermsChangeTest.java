@@ -94,6 +94,19 @@ class TermsChangeTest {
     }
 
     @Test
+    void leavingOutRememberDeletesNoReadingsUnasked() {
+        String stream = "clock: manual, lateness: 1s, partitions: 1";
+        apply(stream + ", remember: 7d", "2s");
+        advance(T_MS);
+        assertThat(verdictOf(0, T_MS, 1)).isEqualTo(Verdict.SAVED);
+        advance(T_MS + 86_400_000);
+
+        assertThatThrownBy(() -> apply(stream, "2s")).hasMessageContaining("`remember` falls from 7d to 10m");
+        assertThat(apply(stream + ", remember: 2d", "2s").givesUp()).isEmpty();
+        assertThat(apply(stream + ", retain: 2d", "2s").givesUp()).isEmpty();
+    }
+
+    @Test
     void aChildAdmitsThatItsParentMayHaveSavedWhatIsForgotten() {
         String stream = "clock: manual, lateness: 1s, remember: %s, partitions: %d";
         apply(stream.formatted("10m", 1), "2s");

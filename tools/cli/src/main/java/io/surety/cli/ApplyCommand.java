@@ -27,7 +27,7 @@ final class ApplyCommand implements Callable<Integer> {
 
     @Option(
             names = "--give-up",
-            description = "Delete the results and readings that a lowered `retain` no longer keeps.")
+            description = "Delete the results and readings that a lowered `retain` or `remember` no longer keeps.")
     boolean giveUp;
 
     @Mixin

@@ -1,5 +1,6 @@
 package io.surety.simulation.clients;
 
+import io.surety.api.Ticket;
 import io.surety.api.Applied;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
@@ -173,7 +174,9 @@ final class Operator {
     /** The reply names no slide for a task that an earlier attempt had already added. */
     private void apply(String what, Manifest manifest, Consumer<Applied.Change> onApplied) {
         calls.tell(what);
-        calls.insist(gateway -> gateway.apply(manifest, false), applied -> {
+        // A stream's new terms may shorten `remember`.
+        boolean giveUp = !manifest.streams().isEmpty();
+        calls.insist(gateway -> Ticket.renewing(gateway::ticket, ticket -> gateway.apply(manifest, false, giveUp, ticket)), applied -> {
             unfinished--;
             Applied.Change change = (applied.tasks().isEmpty() ? applied.streams() : applied.tasks()).getFirst();
             calls.tell(change.toString());

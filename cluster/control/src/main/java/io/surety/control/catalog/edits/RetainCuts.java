@@ -17,7 +17,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * What a manifest would drop by lowering or omitting a {@code retain}. It goes by the data's own times alone, since
+ * What a manifest would drop by lowering or omitting a {@code retain}, or a stream's {@code remember}. It goes by the data's own times alone, since
  * whatever else keeps that data does so only for a while.
  */
 public final class RetainCuts {
@@ -46,15 +46,24 @@ public final class RetainCuts {
         if (stream == null || stream.start() == null) {
             return Optional.empty();
         }
-        long retainMs = stream.definition().retainMs();
+        StreamDefinition present = stream.definition();
+        long rememberMs = present.schema().rememberMs();
+        long wantedRememberMs = wanted.schema().rememberMs();
+        return cut(stream, "retain", present.retainMs(), wanted.retainMs(), wanted.retainMs())
+                .or(() -> cut(
+                        stream, "remember", rememberMs, wantedRememberMs, Math.max(wantedRememberMs, wanted.retainMs())));
+    }
+
+    /** The readings that a field keeps now, and that are older than what will be kept. */
+    private Optional<String> cut(StreamEntry stream, String field, long fromMs, long toMs, long keptMs) {
         long due = draft.dueThrough(stream);
         long floor = draft.markOf(FeedId.blocks(stream.id(), 0)).floor();
-        long from = Math.max(Math.max(floor, stream.origin()), due - seconds(retainMs));
-        long until = Math.min(due, dueThen(stream) - seconds(wanted.retainMs()));
-        return wanted.retainMs() >= retainMs || from >= until
+        long from = Math.max(Math.max(floor, stream.origin()), due - seconds(fromMs));
+        long until = Math.min(due, dueThen(stream) - seconds(keptMs));
+        return keptMs >= fromMs || from >= until
                 ? Optional.empty()
                 : Optional.of("the readings of " + stream.name() + " from " + time(from) + " until " + time(until)
-                        + fall(retainMs, wanted.retainMs()));
+                        + fall(field, fromMs, toMs));
     }
 
     private Optional<String> ofTask(TaskDefinition wanted) {
@@ -73,7 +82,7 @@ public final class RetainCuts {
         return wanted.retainMs() >= retainMs || oldest > newest
                 ? Optional.empty()
                 : Optional.of("the results of " + task.name() + " from " + time(oldest) + " through " + time(newest)
-                        + fall(retainMs, wanted.retainMs()));
+                        + fall("retain", retainMs, wanted.retainMs()));
     }
 
     /** The same manifest may take the stream live, or one that it is made from, which moves its clock to the present. */
@@ -93,8 +102,8 @@ public final class RetainCuts {
         return second + " (" + Instant.ofEpochSecond(second) + ")";
     }
 
-    private static String fall(long fromMs, long toMs) {
-        return ", as its `retain` falls from " + Durations.format(fromMs) + " to "
+    private static String fall(String field, long fromMs, long toMs) {
+        return ", as its `" + field + "` falls from " + Durations.format(fromMs) + " to "
                 + (toMs == 0 ? "none" : Durations.format(toMs));
     }
 }

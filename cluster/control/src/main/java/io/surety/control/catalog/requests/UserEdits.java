@@ -61,7 +61,7 @@ public final class UserEdits {
         Applied applied = CatalogEdits.apply(draft, manifest);
         if (!cuts.isEmpty() && !giveUp) {
             throw CatalogEdits.conflict("this manifest would delete " + String.join("; and ", cuts)
-                    + ". To keep them, state the present `retain` (`m` means minutes). To delete them, apply it with"
+                    + ". To keep them, state the present value (`m` means minutes). To delete them, apply it with"
                     + " --give-up, or give_up=true");
         }
         return new Applied(applied.streams(), applied.tasks(), applied.webhooks(), cuts);
