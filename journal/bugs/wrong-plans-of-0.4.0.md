@@ -17,3 +17,7 @@ At level 2 the controller checks each task once (`WrongPlans`), and notes that i
 **Left.** Results fail, with the reason, between `finalize` and the new plan's first whole window, unless the input is retained. If the new plan is refused, as for a task with 16 revisions, the task goes on failing, and holds its input until it is revised or deleted. An alert's new plan takes over the keys that the wrong one had firing.
 
 **Tests.** `WrongPlansTest` runs plans that the released 0.4.0 compiled. A wrong origin needs 0.4.0's controller, so it has no test in CI.
+
+## It failed a sound alert
+
+A tester's alert had `1 AS severity` as its second column, and a column that was appended since had made a name in its SQL ambiguous. With no fresh plan to compare, the constant passed for a blank. Now a constant in an alert's own query counts only if a fresh plan lacks it. So where the SQL is now refused, a blank there goes unnoticed, as does a replaced input. `WrongPlansTest.aQueryThatIsNowRefusedIsFailedOnlyByAMarkThatCannotBeChance` shows it.

@@ -1,5 +1,6 @@
 package io.surety.simulation;
 
+import io.surety.query.manifest.FaultMarks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -104,6 +105,14 @@ class WrongPlansTest {
         grid.apply("tasks: {again: {sql: \"%s\", contract: {ceiling: 6s}, retain: 30d, from: %d}}"
                 .formatted(median.sql().replace('\n', ' '), MIDNIGHT + 16 * DAY));
         assertThat(rowsOf("again", 16)).containsExactlyInAnyOrder("[1,90,20]", "[2,90,20]");
+    }
+
+    @Test
+    void aQueryThatIsNowRefusedIsFailedOnlyByAMarkThatCannotBeChance() {
+        assertThat(STORED.tasks())
+                .filteredOn(task -> FaultMarks.faultOf(task, null, STORED) != null)
+                .map(TaskDefinition::name)
+                .containsExactly("median", "alarm", "nights");
     }
 
     private void assertRight(int day) {

@@ -23,7 +23,7 @@ public final class FaultMarks {
     private FaultMarks() {}
 
     public static boolean areIn(TaskDefinition task) {
-        return !of(task).isEmpty();
+        return !of(task, true).isEmpty();
     }
 
     /**
@@ -33,9 +33,9 @@ public final class FaultMarks {
      * @param running has the tasks that they read
      */
     public static @Nullable String faultOf(TaskDefinition stored, @Nullable TaskDefinition fresh, Manifest running) {
-        List<String> marks = of(stored);
+        List<String> marks = of(stored, fresh != null);
         if (fresh != null) {
-            of(fresh).forEach(marks::remove);
+            of(fresh, true).forEach(marks::remove);
             for (TaskDefinition input : running.tasks()) {
                 if (!columnsRead(stored, input).containsAll(columnsRead(fresh, input))) {
                     marks.add("it reads the columns of task " + input.name() + " as a replaced revision had them");
@@ -45,12 +45,13 @@ public final class FaultMarks {
         return marks.isEmpty() ? null : marks.getFirst();
     }
 
-    private static List<String> of(TaskDefinition task) {
+    /** @param withChance whether to count those in an alert's query, the one inner task that can have constants of its own */
+    private static List<String> of(TaskDefinition task, boolean withChance) {
         Upstream steps = task.ownSteps();
         List<String> marks = new ArrayList<>();
         for (TaskDefinition inner : steps.tasks()) {
             for (int column : flatColumnsRead(steps, inner).sorted().boxed().toList()) {
-                if (isBlank(inner.plan(), column)) {
+                if (isBlank(inner.plan(), column) && (withChance || !isJudged(steps, inner))) {
                     marks.add("it reads a constant in place of a subquery's column");
                 }
             }
@@ -61,6 +62,13 @@ public final class FaultMarks {
             }
         }
         return marks;
+    }
+
+    private static boolean isJudged(Upstream steps, TaskDefinition inner) {
+        return steps.vertices().stream()
+                .filter(vertex -> vertex.spec() instanceof OperatorSpec.Alert)
+                .anyMatch(alert ->
+                        steps.inputsOf(alert.inputs().getFirst().from().name()).contains(inner.name()));
     }
 
     /** A column that nothing was to read holds its own number. */
