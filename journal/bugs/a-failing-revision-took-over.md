@@ -4,6 +4,6 @@ A tester's revision divided by zero, and took over because "it can answer in ful
 
 **Fix.** A revision waits while its newest trial result fails, unless the one that serves fails too. `next_revision` shows the cause.
 
-**Left.** Under a manual clock the switch is fixed by the apply, so that a replay repeats, and a slide of a minute or more does not wait for a trial. There a failing revision still takes over.
+**Left.** Under a manual clock the switch is fixed by the apply, so that a replay repeats, and a slide of a minute or more does not wait for a trial. There a failing revision still takes over: `ReadersTest.norDoesOneThatFailsUnderAManualClock` is expected to fail.
 
 **Test.** `ReadersTest.aRevisionWhoseTrialFailsDoesNotTakeOver`.

@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Where a task that reads another starts, and which changes to either it can live with. */
@@ -212,6 +213,20 @@ class ReadersTest {
         apply(task("t", sql.formatted(2), EXACT + ", revision: 3"));
         grid.run(15);
         assertThat(status("t").revision()).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a manual clock's switch is fixed with no trial", withExceptions = SuretyException.class)
+    void norDoesOneThatFailsUnderAManualClock() {
+        String sql = sums("'1' DAY").replace("SUM(a)", "SUM(a) / (COUNT(*) - %d)");
+        grid.declare("clock: manual, ahead: 1d");
+        apply(task("t", sql.formatted(0), EXACT));
+        grid.advance(FEBRUARY + 10, "readings");
+        apply(task("t", sql.formatted(1), EXACT + ", revision: 2"));
+        sendOne(FEBRUARY + 20);
+        grid.advance(FEBRUARY + DAY + 10, "readings");
+
+        assertThat(rows(grid.results("t", FEBRUARY + DAY, FEBRUARY + DAY))).containsExactly("[[1,1]]");
     }
 
     @Test

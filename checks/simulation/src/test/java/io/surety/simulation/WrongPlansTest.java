@@ -1,6 +1,5 @@
 package io.surety.simulation;
 
-import io.surety.query.manifest.FaultMarks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
 import io.surety.api.Release;
 import io.surety.query.Json;
+import io.surety.query.manifest.FaultMarks;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.sql.ManifestCompiler;

@@ -1,7 +1,7 @@
 package io.surety.simulation.clients;
 
-import io.surety.api.Ticket;
 import io.surety.api.Applied;
+import io.surety.api.Ticket;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Manifest;
@@ -176,11 +176,14 @@ final class Operator {
         calls.tell(what);
         // A stream's new terms may shorten `remember`.
         boolean giveUp = !manifest.streams().isEmpty();
-        calls.insist(gateway -> Ticket.renewing(gateway::ticket, ticket -> gateway.apply(manifest, false, giveUp, ticket)), applied -> {
-            unfinished--;
-            Applied.Change change = (applied.tasks().isEmpty() ? applied.streams() : applied.tasks()).getFirst();
-            calls.tell(change.toString());
-            onApplied.accept(change);
-        });
+        calls.insist(
+                gateway -> Ticket.renewing(gateway::ticket, ticket -> gateway.apply(manifest, false, giveUp, ticket)),
+                applied -> {
+                    unfinished--;
+                    Applied.Change change =
+                            (applied.tasks().isEmpty() ? applied.streams() : applied.tasks()).getFirst();
+                    calls.tell(change.toString());
+                    onApplied.accept(change);
+                });
     }
 }

@@ -51,7 +51,11 @@ public final class RetainCuts {
         long wantedRememberMs = wanted.schema().rememberMs();
         return cut(stream, "retain", present.retainMs(), wanted.retainMs(), wanted.retainMs())
                 .or(() -> cut(
-                        stream, "remember", rememberMs, wantedRememberMs, Math.max(wantedRememberMs, wanted.retainMs())));
+                        stream,
+                        "remember",
+                        rememberMs,
+                        wantedRememberMs,
+                        Math.max(wantedRememberMs, wanted.retainMs())));
     }
 
     /** The readings that a field keeps now, and that are older than what will be kept. */
