@@ -8,7 +8,8 @@ streams:
     outage: {below: 0.95, lateness: 15m}
 
 tasks:
-  # A kWh costs 20 cents from 22:00 to 06:00 in Berlin, and 32 otherwise. To change a price, raise `revision`.
+  # A kWh costs 20 cents from 22:00 to 06:00 in Berlin, and 32 otherwise. A revision would reprice the whole running
+  # month, so prices that change belong in a table, joined as of each reading.
   monthly_bills:
     sql: |
       WITH plugs AS (
