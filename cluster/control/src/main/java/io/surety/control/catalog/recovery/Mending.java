@@ -131,6 +131,10 @@ public final class Mending {
                     draft.noteClosed(stream, floor);
                 }
                 labelAsLost(draft, stream, from, to, null);
+            } else if (!stream.derived()
+                    && stream.partitions().stream().anyMatch(each -> groups.contains(stream.groupOf(each.number())))) {
+                // No closed second is lost, but a table's change in an open one would outlast it.
+                Doubts.noteRestored(draft, stream, draft.dueThrough(stream));
             }
         }
     }
