@@ -50,7 +50,7 @@ public record Roster(long enrolments, List<Sender> senders) {
 
     /** About what a sender takes as JSON. */
     public static long bytesOf(String id) {
-        return BYTES_BESIDE_ID + id.getBytes(UTF_8).length;
+        return (long) BYTES_BESIDE_ID + id.getBytes(UTF_8).length;
     }
 
     public boolean enrols(String id) {
