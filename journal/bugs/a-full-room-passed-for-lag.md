@@ -10,4 +10,4 @@ The tester's trial went by the newest reading. One device whose clock is ahead w
 
 The full lag still decides whether notices are given, so none is left out that was given before. They cost nothing while the writer's progress passes them.
 
-**Test.** `ProgramTest.oneThatKeepsUpIsNotBehindThoughItsRoomIsAlwaysFull` finds a lag of 8 s without the cap. One smaller copy of the tester's script could not set its case up, as its room was too small for the load on a busy machine.
+**Test.** `ProgramTest.oneThatKeepsUpIsNotBehindThoughItsRoomIsAlwaysFull` finds a lag of 8 s without the cap. [On real nodes](../measurements/the-writers-scripts-again.md), the latest result then took 1.7 s.

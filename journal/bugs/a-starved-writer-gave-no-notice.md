@@ -13,7 +13,7 @@
 **Tests.** In `NoticesTest`, five of six cases of `aWriterThatIsShortOfCpuGivesNoticeWhenANodeFreezes` fail on the loop's clock. Without the early notice only a seed of `throughRandomFaultsNoReadingIsRefusedAndResultsRecover` fails. `SlowNoticesTest.aNoticeAboutASecondThatIsNearlyDueIsPassedOnAtOnce` has the node's part.
 They replace `StarvedWriterTest`, which slept.
 
-The tester's script then lost nothing in 72 sends, through three freezes. Its control was not run.
+[On real nodes](../measurements/the-writers-scripts-again.md), the tester's script and its control pass.
 
 **Cost.** A writer that keeps missing turns of 250 ms gives notices all the time, so on an uneven fleet results wait for its word.
 

@@ -25,7 +25,7 @@ The first two change what replicas are charged, so they come with version 9 of e
 
 **Tests.** In `TilePagesTest`, `aSecondIsNotPackedWhileItFills` and `aResendDecodesNoPage` fail at version 8, and `aBatchKeepsItsIdsThoughSecondsHaveSpilled` with the old search. Another checks verdicts, blocks and replay with the level raised before a hold, in it, and never.
 
-**Measured** in one simulated partition, by its thread's CPU time, on a very busy machine: 100,000 keys, 50 open seconds, and 5% of rows resent within 20 s. These are three alternating runs, the first of them cold. All three columns have the new search of spills. The tester's real cluster was not run again with the fix.
+**Measured** in one simulated partition, by its thread's CPU time, on a very busy machine: 100,000 keys, 50 open seconds, and 5% of rows resent within 20 s. These are three alternating runs, the first of them cold. All three columns have the new search of spills. [On real nodes](../measurements/the-writers-scripts-again.md), a reading cost 1,296 ns before the hold and 1,576 in it.
 
 | ns a reading | room for all | spilling, version 8 | spilling, version 9 |
 | --- | --- | --- | --- |

@@ -10,6 +10,6 @@ The tester's trial opened one to each node, when first needed. That doubles a cl
 
 **Test.** `NoticesTest.aLargeSendOnASlowUplinkHidesNoNotice` loses 11 sends without those sockets. It plays a real writer against a model of the nodes, so the released client was not run under it: each part of the change was taken out in turn.
 
-The tester's script then lost nothing in 70 sends, on real nodes. Its control was not run.
+[On real nodes](../measurements/the-writers-scripts-again.md), the tester's script and its control pass.
 
 **Cost.** Two sockets, four threads and two pings a second for each client. No format changed.

@@ -6,6 +6,6 @@
 
 **Fix.** The turn goes by time and partition, among the live nodes that do not get the notice anyway. With the [two sockets for notices](notices-behind-a-large-send.md), every live node of three hears each one.
 
-**Test.** `NoticesTest.withOneNodeDeadAndOneSlowNoticesReachTheThird` fails in all six cases with the old turn and no such sockets. It was not run again on real nodes.
+**Test.** `NoticesTest.withOneNodeDeadAndOneSlowNoticesReachTheThird` fails in all six cases with the old turn and no such sockets. [On real nodes](../measurements/the-writers-scripts-again.md), the tester's script and its control pass.
 
 **Cost.** Up to four copies of a notice, where there were two.

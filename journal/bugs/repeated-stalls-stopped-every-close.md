@@ -8,6 +8,6 @@
 
 Waiting once for each second, as the tester suggested, would lose readings. A second that is long due may be kept open by notices, or by a backlog, and a stall can outlast those while their renewals lie unread. So the wait runs from the latest of the due time, the lapse of the last notice, and the end of the backlog's quiet time.
 
-**Tests.** `SlowNoticesTest.repeatedStallsDoNotStopEveryClose` fails with the old rule, and `aSecondThatIsLongDueWaitsForARenewalThatAStallHasKeptUnread` if lapses are left out. The tester's script could not start its nodes on a busy machine, so the 3 s below are reasoned.
+**Tests.** `SlowNoticesTest.repeatedStallsDoNotStopEveryClose` fails with the old rule, and `aSecondThatIsLongDueWaitsForARenewalThatAStallHasKeptUnread` if lapses are left out. [On real nodes](../measurements/the-writers-scripts-again.md), the latest result then took 3.0 s.
 
 **Left.** With 70% of each second lost, the 600 ms take about 3 s to gather. Early closes under `keys: silent` still wait for 600 ms without a break, since a home may only seem quiet.

@@ -106,9 +106,10 @@ final class Notices {
     private long passedMs() {
         Position oldest = outbox.oldestUnanswered(latenessMs);
         long reachedMs = Math.min(horizon.clockMsAt(oldest.offeredNs()), oldest.newestMs());
-        return reachedMs == Long.MIN_VALUE
-                ? Long.MIN_VALUE
-                : reachedMs + Math.min(HELD_UP_NS / 1_000_000, latenessMs / 10);
+        return outbox.claim(
+                reachedMs == Long.MIN_VALUE
+                        ? Long.MIN_VALUE
+                        : reachedMs + Math.min(HELD_UP_NS / 1_000_000, latenessMs / 10));
     }
 
     /** Each partition's notices go round all the nodes, however many partitions there are. */

@@ -32,6 +32,8 @@ final class Offerers {
     /** While they are followed, those that have all their verdicts, and may have yet to offer their backlog. */
     private final Set<Offerer> answered = new HashSet<>();
 
+    private final OldSends<Offerer> oldSends = new OldSends<>();
+
     /** No reading before this time can be saved any more. Long.MAX_VALUE while they are not followed. */
     private long floorMs = Long.MAX_VALUE;
 
@@ -45,6 +47,7 @@ final class Offerers {
         offerer.offeredNs = nowNs;
         offerer.sends++;
         waiting.addLast(offerer);
+        oldSends.offered(offerer, reachedMs);
         if (counts(offerer)) {
             answered.remove(offerer);
             slowestMs = Math.min(slowestMs, offerer.newestMs);
@@ -56,6 +59,7 @@ final class Offerers {
         while (!waiting.isEmpty() && waiting.getFirst().offeredNs < timeNs) {
             Offerer offerer = waiting.removeFirst();
             offerer.answeredNs = nowNs;
+            oldSends.answered(offerer, nowNs, floorMs != Long.MAX_VALUE);
             if (counts(offerer)) {
                 answered.add(offerer);
             }
@@ -78,6 +82,7 @@ final class Offerers {
         floorMs = Long.MAX_VALUE;
         slowestMs = Long.MAX_VALUE;
         answered.clear();
+        oldSends.forgetAnswered();
     }
 
     /**
@@ -103,6 +108,11 @@ final class Offerers {
     /** In the readings' time, as of the last review or earlier. Long.MAX_VALUE if none is followed. */
     long slowestMs() {
         return slowestMs;
+    }
+
+    /** The oldest slide past one that any of the {@link OldSends} keeps open, or Long.MAX_VALUE. */
+    long oldestSlideAfter(long passed, long nowNs, long graceNs) {
+        return floorMs == Long.MAX_VALUE ? Long.MAX_VALUE : oldSends.oldestSlideAfter(passed, nowNs, graceNs);
     }
 
     /** A single send shows nothing about its thread, as it may be a straggler. */

@@ -159,6 +159,11 @@ final class Outbox {
         return oldest.earliest(program.position(nowNs));
     }
 
+    /** See {@link Program#claim}. */
+    synchronized long claim(long wantedMs) {
+        return program.claim(wantedMs, host.nowNs());
+    }
+
     synchronized void spellEnded() {
         program.spellEnded();
     }

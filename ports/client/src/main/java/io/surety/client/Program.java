@@ -22,6 +22,11 @@ final class Program {
     private long newestMs = Long.MIN_VALUE;
     private long latenessMs;
 
+    /** The most that has been claimed in this spell, or what had been reached as it began. Long.MIN_VALUE between spells. */
+    private long passedMs = Long.MIN_VALUE;
+
+    private boolean waitedForLateness;
+
     Program(StreamSchema schema, Host host) {
         this.host = host;
         timeColumn = schema.timeColumn();
@@ -53,6 +58,8 @@ final class Program {
     /** A send has waited so long, for room or for its verdicts. */
     void waited(long nowNs, long lengthNs) {
         waits.note(nowNs, lengthNs);
+        waitedForLateness |= passedMs != Long.MIN_VALUE
+                && lengthNs >= Math.max(Notices.HELD_UP_NS, latenessMs * 1_000_000 - Notices.HELD_UP_NS);
     }
 
     /** All that it offered before some time has verdicts. */
@@ -67,6 +74,7 @@ final class Program {
      */
     void review(long nowNs, Position oldest, long newLatenessMs) {
         latenessMs = newLatenessMs;
+        passedMs = passedMs == Long.MIN_VALUE ? Math.max(0, oldest.newestMs()) : passedMs;
         if (offerers.anyMayBeWaiting(nowNs) || roomLag.ns(nowNs) > 0) {
             // A thread that was far too late before the spell sends history, which is no reason to wait.
             offerers.follow(Math.max(0, oldest.newestMs()) - latenessMs - graceNs() / 1_000_000);
@@ -74,7 +82,23 @@ final class Program {
         offerers.review(nowNs, graceNs());
     }
 
+    /**
+     * As much of a claim of progress as its old sends allow, or Long.MIN_VALUE for none. After a wait of about the lateness, one thread
+     * may have a second source that is behind for as long as it likes, and whose readings look like stragglers.
+     */
+    long claim(long wantedMs, long nowNs) {
+        if (waitedForLateness) {
+            return Long.MIN_VALUE;
+        }
+        long kept = offerers.oldestSlideAfter(Math.floorDiv(passedMs - latenessMs, 1000), nowNs, graceNs());
+        long claimedMs = kept == Long.MAX_VALUE ? wantedMs : Math.min(wantedMs, kept * 1000 + latenessMs - 1);
+        passedMs = Math.max(passedMs, claimedMs);
+        return claimedMs;
+    }
+
     void spellEnded() {
+        passedMs = Long.MIN_VALUE;
+        waitedForLateness = false;
         offerers.stopFollowing();
         waits.clear();
     }

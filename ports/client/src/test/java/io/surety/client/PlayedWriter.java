@@ -12,11 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** A real writer on a {@link PlayedCluster}. The test plays its loop and its program, whose threads run one at a time. */
 final class PlayedWriter implements AutoCloseable {
+    /** Stands for a new thread at each send. */
+    static final String NEW_THREAD = "new";
+
     private static final long STEP_MS = 5;
 
     /** @param takenMs when the program took its readings, which may be before it offered them */
@@ -60,6 +64,8 @@ final class PlayedWriter implements AutoCloseable {
     /** The process runs once in so long. What it hands to a socket's thread leaves at its next turn. */
     long turnMs = STEP_MS;
 
+    long longestWaitMs;
+
     private final Queue<Runnable> loop = new ArrayDeque<>();
     private final Map<String, ExecutorService> threads = new HashMap<>();
     private final List<Send> sends = new ArrayList<>();
@@ -98,12 +104,19 @@ final class PlayedWriter implements AutoCloseable {
             batch.longs(1)[row] = cluster.random().nextLong();
         }
         CompletableFuture<Verdicts> verdicts = CompletableFuture.supplyAsync(
-                        () -> List.of(outbox.add(batch, () -> {})),
-                        threads.computeIfAbsent(thread, _ -> Executors.newSingleThreadExecutor()))
+                        () -> List.of(outbox.add(batch, () -> {})), executorOf(thread))
                 .join()
                 .getFirst();
-        sends.add(new Send(takenMs, cluster.wallMs(), timeMs, verdicts));
+        long offeredMs = cluster.wallMs();
+        sends.add(new Send(takenMs, offeredMs, timeMs, verdicts));
+        var _ = verdicts.thenRun(() -> longestWaitMs = Math.max(longestWaitMs, cluster.wallMs() - offeredMs));
         return verdicts;
+    }
+
+    private Executor executorOf(String thread) {
+        return thread.equals(NEW_THREAD)
+                ? Thread::startVirtualThread
+                : threads.computeIfAbsent(thread, _ -> Executors.newSingleThreadExecutor());
     }
 
     void stall(long ms) {

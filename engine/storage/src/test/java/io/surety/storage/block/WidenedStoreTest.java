@@ -62,7 +62,8 @@ class WidenedStoreTest {
             }
             add(random);
             if (random.nextInt(4) == 0) {
-                store.packThrough(SLIDE, true, BlockStore.Packing.TILES);
+                store.packThrough(
+                        SLIDE, true, (seed + step) % 2 == 0 ? BlockStore.Packing.TILES : BlockStore.Packing.KEY_LISTS);
             } else if (random.nextBoolean()) {
                 spills.spillPast(SLIDE - 1);
             }
