@@ -17,3 +17,5 @@ The segment stays until all groups have caught up, so a restart does not forget 
 
 **Tests.** `OldDiskTest.twoDamagedLogsDoNotElectAStaleThird` ("replicas disagree" before), and the two after it. `WriteAheadLogTest` checks that 300 losses of power among overlapping writes are never taken for damage.
 `RandomLossesTest` draws such damage in whole clusters, and follows the manual from there. Without the fix, its four seeds with two damaged nodes give wrong results with no label.
+
+**Still open under a manual clock.** A tester followed the manual after the fix. An open second then had 1,100 of its 4,000 readings, as `exact` with no gap, since a removal labels only a manual clock's closed seconds. The reply to `remove` does not speak of damage either. A doubt over the open seconds, until `surety confirm`, might mend it. It was not tried, and has no test.
