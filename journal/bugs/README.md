@@ -55,6 +55,17 @@
 - [More silent keys made a second less short](unproven-keys-hid-proven-ones.md)
 - [As a hold ended, `coverage` forgot the silent homes](coverage-as-a-hold-ends.md)
 - [One large home's outage was not held](one-large-home.md)
+- [A writer whose room was full overestimated its lag](a-full-room-passed-for-lag.md)
+- [A hold for a late batch blamed a few keys](a-hold-blamed-the-wrong-keys.md)
+- [One quiet thread turned stalls of 0.7 s into results 21 s late](a-quiet-thread-held-results.md)
+- [A warm writer that was short of CPU gave no notice](a-starved-writer-gave-no-notice.md)
+- [A full MQTT or binary port holds no second](full-ports-hold-no-second.md)
+- [A hold tripled the cost of a reading](held-seconds-tripled-ingest.md)
+- [A writer's notices waited behind its large send](notices-behind-a-large-send.md)
+- [After a kill, notices never went to the one good node](notices-that-missed-the-good-node.md)
+- [Repeated stalls stopped every close](repeated-stalls-stopped-every-close.md)
+- [A sender that had left was enrolled again](sender-that-left-was-enrolled-again.md)
+- [Senders counted as definitions](senders-counted-as-definitions.md)
 
 ## Queries and labels
 
@@ -93,6 +104,17 @@
 - [An aggregate that nothing read failed a join](unread-aggregates-of-joins.md)
 - [A new stream hid a task that was being read](stream-that-hid-a-task.md)
 - [`COUNT(*) / 60.` was truncated](number-with-a-trailing-point.md)
+- [A revision that failed at every result replaced a working query](a-failing-revision-took-over.md)
+- [A reader's `from` delayed the task that it read](a-from-that-delayed-its-input.md)
+- [Changing a price as the example advised repriced the days before](a-price-change-repriced-the-month.md)
+- [An alert outlived its gap](an-alert-outlived-its-gap.md)
+- [A column turned into the constant 1](blanks-that-moved.md)
+- [A local day that was joined to its median got a home's id for it](global-of-a-folded-day.md)
+- [Only a task's newest revision was checked](only-the-newest-revision-was-checked.md)
+- [Readers of a task were bounded by the stream that they ran beside](origin-of-a-moved-task.md)
+- [A joined monthly bill skipped a month](readers-began-at-the-second-result.md)
+- [A query of a thousand characters ended its node, or blocked the operator's calls](short-queries-that-stand-for-vast-ones.md)
+- [Wrong plans of 0.4.0](wrong-plans-of-0.4.0.md)
 
 ## Subscribers
 
@@ -113,6 +135,8 @@
 - [`--step` gave nothing](steps-between-slides.md)
 - [`surety results --rows changes` printed whole lines unmarked](unmarked-whole-lines.md)
 - [`results --until` in the past printed nothing](until-with-no-from.md)
+- [A task's export and the SQL port drop the doubt of results with no rows](results-with-no-rows-lose-their-doubt.md)
+- [A revision moved rows between shares](rows-that-changed-shares.md)
 
 ## The Java writer and other calls
 
@@ -133,6 +157,11 @@
 - [An expired ticket was told to come again for ever](expired-ticket.md)
 - [A ticketed `close` acted twice](close-that-sealed-twice.md)
 - [A clock's call was refused when it was repeated after going live](clock-call-after-going-live.md)
+- [Home 17's token read the bill of site 17](a-key-of-another-stream.md)
+- [After a 429 that saved rows, the Java writer called them `late`](late-after-a-429-that-saved.md)
+- [A query went on in a later stream of the same name](query-went-on-in-a-later-stream.md)
+- [A manifest that left out `remember` deleted saved readings](remember-that-was-left-out.md)
+- [A key's token saw other homes once a revision had expired](rows-that-outlast-their-key.md)
 
 ## Files and replays
 
@@ -164,6 +193,14 @@
 - [`ingest` advised an option that then refused the file](advice-to-replay.md)
 - [A database's null was saved as text](exported-nulls.md)
 - [A comma in a text hid the separator](separator-beside-an-appended-column.md)
+- [Text in CSV became a formula, and `\N` did not load again](csv-text-became-a-formula.md)
+- [A task's export failed once a result had expired, and waited for the future in silence](export-of-expired-or-future-results.md)
+- [Exports shared a temporary file, and opened private ones](exports-shared-a-temporary-file.md)
+- [A first load reported most of its rows as duplicates](first-load-reported-duplicates.md)
+- [A pipe's last line may be cut short, and nothing said so](pipe-cut-within-its-last-line.md)
+- [A pipe gave up its backlog for one wrong clock, or before its first byte](pipe-gave-up-its-backlog.md)
+- [The sink and a pipe declared by the lateness that they started with](relays-declared-by-an-old-lateness.md)
+- [A replay closed a month of which it had one hour](replay-closed-the-next-month.md)
 
 ## MQTT
 
@@ -211,6 +248,8 @@
 - [A session of 0.3.0 was lost at the next change of token](upgraded-session-and-a-new-token.md)
 - [A clean start with a token took two of the map's places](clean-start-took-two-places.md)
 - [Moving one directory doubled the messages in flight](one-moved-directory.md)
+- [An MQTT message that is kept as `future` can count after all](kept-mqtt-refusal-counts.md)
+- [MQTT uploads that overlap are dropped, or starve each other](mqtt-uploads-that-overlap.md)
 
 ## Kafka
 
@@ -241,6 +280,8 @@
 - [The sink threw away what another maker's converter made](sink-bypassed-converters.md)
 - [The sink saved a default that no longer looked like one](sink-saved-changed-defaults.md)
 - [The sink saved values that it had failed to check](sink-trials-ran-out.md)
+- [The Kafka sink saved another last digit than was sent](sink-changed-a-last-digit.md)
+- [The Kafka sink declared past records that it could not yet see](sink-declared-past-a-new-partition.md)
 
 ## Networks, disks and processes
 
@@ -264,6 +305,12 @@
 - [No node started without `posix_fadvise`](missing-fadvise.md)
 - [On low disks a task that regroups stopped](regrouping-on-low-disks.md)
 - [A task that read another filled every disk](steps-that-fill-the-disk.md)
+- [A replica led before it had its history](a-replica-led-before-it-was-whole.md)
+- [A node no longer started once it had an AOT cache](aot-cache-beside-other-options.md)
+- [Expired readings kept small disks low](expired-files-kept-disks-low.md)
+- [A revision, a new task or a replay made `/health` 503 at every node](health-failed-at-every-node.md)
+- [A rollout stopped a second pod while one was down](kubernetes-stopped-a-second-pod.md)
+- [Nodes that restarted at each other's addresses never met again](nodes-at-each-others-addresses.md)
 
 ## Old and empty disks
 
@@ -283,6 +330,10 @@
 - [A restarted replica parted from the others](replicas-that-part.md)
 - [Open bugs where two histories look alike, and some where they do not](what-disks-cannot-tell.md)
 - [A replica with other spills called its readings lost](parted-replica-as-leader.md)
+- [A restart put the next day in doubt](a-restart-doubted-the-next-day.md)
+- [Two damaged logs lost readings, with no label](damaged-logs-passed-for-torn.md)
+- [One control node's broken seal was missed](one-broken-seal-was-missed.md)
+- [A short stop left no doubt in a sparse stream](short-stop-left-no-doubt.md)
 
 ## Moves and removals
 
@@ -319,6 +370,9 @@
 - [A node halted though no decision was lost](halt-after-a-forced-removal.md)
 - [The order of an operator's steps decided whether a loss was labelled](labels-in-every-order.md)
 - [Two recoveries from two lost machines never ended](old-survivor.md)
+- [A table under a manual clock lost a change, and was never in doubt](a-manual-tables-lost-change-had-no-doubt.md)
+- [Labels whose end is taken from the state that was lost](labels-that-end-by-a-lost-state.md)
+- [Readings that were lost with a filling copy had no gap](lost-filling-copy-had-no-gap.md)
 
 ## Overload
 
@@ -362,6 +416,7 @@
 - [A node that came back with less heap still ran out of it](one-heap-for-all-that-catch-up.md)
 - [The dry run left out the heap of an index](the-heap-of-an-index.md)
 - [After a clean stop, nodes ran out of heap at every start](peaks-that-never-met.md)
+- [A query that lacked heap never ended, or ended nodes](queries-that-did-not-fit.md)
 
 ## Upgrades
 
@@ -400,6 +455,8 @@
 - [`surety generate` refused a stream with an appended column](generate-after-an-appended-column.md)
 - [One late result paged for a day](one-late-result-paged.md)
 - [A second certificate could bring a revoked token back](revoked-token-came-back.md)
+- [Commands depended on their first node](commands-waited-for-their-first-node.md)
+- [The dashboard showed a revoked token's rows to the next token](dashboard-kept-a-revoked-tokens-rows.md)
 
 ## Backups and restores
 
@@ -414,6 +471,8 @@
 - [A waiting backup stopped every manual clock](backup-that-stopped-clocks.md)
 - [A gap ended too soon once `ahead` had been shortened](gap-after-a-shorter-ahead.md)
 - [After a restore, a join goes on without its table's lost changes](doubt-after-a-restore.md)
+- [A restore ends every hold](a-restore-ends-every-hold.md)
+- [Old tickets act after a restore or a removal](old-tickets-after-a-loss.md)
 
 ## The SQL port
 
@@ -437,6 +496,9 @@
 - [Reals, sums and constants differed from PostgreSQL's](sql-reals-sums-and-constants.md)
 - [char(n) had no padding, and a pattern took its first alternative](sql-padding-and-longest-words.md)
 - [Rows that were counted back reached expired results with no error](sql-rows-counted-back.md)
+- [More answers of the SQL port differ from PostgreSQL's](sql-port-differs-with-no-error.md)
+- [The SQL port gives part of an open day as the whole day](sql-port-gives-an-open-day-as-whole.md)
+- [Tasks and the SQL port have different zone rules](tasks-and-sql-port-have-different-zone-rules.md)
 
 ## Checks and costs of fixes
 

@@ -37,6 +37,7 @@ An entry that a later one overturned says so here, and links to it at its head.
 - [Answers in an outage](answers-in-an-outage.md)
 - [A stall of half a second made results 2 to 20 s late](a-stall-that-held-seconds.md)
 - [Three ways in which `outage` still refused readings](three-refusals.md)
+- [How far a writer's program has got](how-far-a-program-has-got.md)
 
 ## Storage
 
@@ -182,6 +183,7 @@ An entry that a later one overturned says so here, and links to it at its head.
 - [Counts of refusals go to a neighbour](refusals-on-two-disks.md)
 - [Unhurried devices, and room at the warm nodes](unhurried-devices.md)
 - [Scoped tokens](scoped-tokens.md)
+- [Whose key a token has](whose-key.md)
 
 ## Tests and documents
 
@@ -197,3 +199,4 @@ An entry that a later one overturned says so here, and links to it at its head.
 - [The folders of `ingest` and `control`](folders-of-ingest-and-control.md)
 - [Samples of every format](samples-of-every-format.md)
 - [An upgrade to a patched build](an-upgrade-to-a-patched-build.md)
+- [CI on eight cores](ci-on-eight-cores.md)

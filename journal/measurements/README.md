@@ -55,3 +55,4 @@
 - [A second reading of the tests changed since `a82ebbd6`](tests-changed-for-scale-and-upgrades.md)
 - [Every old find, run again](every-old-find-again.md)
 - [A second reading of what changed since `9966a51a`](tests-changed-for-the-release.md)
+- [The scripts for writers and holds, with the fixes](the-writers-scripts-again.md)
