@@ -13,3 +13,5 @@
 **Cost.** The first election after a stop of all can be a second later, if a question to the last node was lost while that was down.
 
 **Test.** `IssuedTokensTest.oneBrokenSealIsEnoughInAnyOrderOfStart`. All six orders with the seal last failed before.
+
+**What the fix broke.** It also held up the first election of a new cluster, which has no seal to miss. That changed every simulated history, and two cases of `OverloadTest` no longer degraded their tolerant task, as they require. A cluster in which no directory has joined now does not wait, and both pass unchanged. They sit close to that edge, and I did not trace which part of the history tips them.

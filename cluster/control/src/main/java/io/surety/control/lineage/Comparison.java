@@ -143,9 +143,15 @@ final class Comparison {
     private boolean awaitsSealOf(String node) {
         return allHaveStarted
                 && !control.joined()
+                && !isFounding()
                 && !compared.contains(node)
                 && isController()
                 && others().contains(node);
+    }
+
+    /** Whether no directory that was compared has ever joined. A cluster with no past has none to return to. */
+    private boolean isFounding() {
+        return words.values().stream().allMatch(word -> word.directory == null);
     }
 
     private void ask(String node) {
