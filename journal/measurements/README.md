@@ -27,6 +27,7 @@
 - [Forty million uneven plugs on thirty nodes](forty-million-uneven-plugs.md)
 - [A thousand small nodes](a-thousand-small-nodes.md)
 - [Four million plugs through the whole series](the-whole-series.md)
+- [What the first fixes of 0.4.1 cost](what-the-first-fixes-of-0.4.1-cost.md)
 
 ## Checks of the product and its tests
 
@@ -56,3 +57,4 @@
 - [Every old find, run again](every-old-find-again.md)
 - [A second reading of what changed since `9966a51a`](tests-changed-for-the-release.md)
 - [The scripts for writers and holds, with the fixes](the-writers-scripts-again.md)
+- [The first testers of 0.4.1](the-first-testers-of-0.4.1.md)
