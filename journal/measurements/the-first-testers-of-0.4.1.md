@@ -6,7 +6,7 @@ Three testers worked on 0.4.0 for about an hour, and three more on the fixes for
 
 - **The record.** Five runs had 273,000 acknowledged readings, 15,400 checked results and 15 faults: `keys: silent` and guessed holds, a salvage, a restore, two lost machines, changes of `survive`, and cuts of 135 s. Nothing was lost or wrong within what a cluster is set to survive. It spoke to 27 promises, and not to all.
 - **Scoped tokens** on the binary port, HTTP and MQTT, through kills and pauses: 111,000 verdicts.
-- **Held seconds** gave right verdicts for 26 million rows, with both clients, through a roll, going back, `finalize`, a kill and a new column. Their results were not checked.
+- **Held seconds** gave right verdicts for 26 million rows, with both clients, through a roll, going back, `finalize`, a kill and a new column. Their results [were checked later](the-writers-scripts-again.md#at-014b0c05).
 - **`finalize`** left about 25 sound tasks unchanged, and replaced wrong plans. Of 860 queries that 0.4.0 compiles, none is now refused.
 
 ## What the fixes broke
@@ -46,4 +46,4 @@ Read or seen once, and not reproduced.
 - A stream's own CSV export was once refused, for a key with a line break.
 - Java writers never leave an `overloaded` node. A key's token may hold all results through `devicesCameBack`.
 
-Not tried on real processes since their fixes: a lost filling copy, pools and threads that wait for a writer, and the Kubernetes files under the real controller.
+Not tried on real processes since their fixes: a lost filling copy, and the Kubernetes files under the real controller.
