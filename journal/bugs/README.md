@@ -502,6 +502,7 @@
 
 ## Checks and costs of fixes
 
+- [A check wanted a full second held](a-thin-second-that-was-full.md)
 - [One value was rounded two ways in one query](repairs-that-missed-places.md)
 - [Causes that could fail CI now and then](steadier-ci.md)
 - [What the first fixes cost, and what was left out](first-fixes-of-0.3.md)

@@ -1,6 +1,7 @@
 package io.surety.simulation.checks;
 
 import io.surety.protocol.Outage;
+import io.surety.protocol.Verdict;
 import io.surety.reference.Reading;
 import io.surety.simulation.history.Attempt;
 import io.surety.simulation.history.History;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -24,6 +26,11 @@ final class ThinSecondsAreHeld {
 
     static void check(History history, Outage outage, Map<Place, Attempt> refused, Set<Reading> counted) {
         long first = history.firstResults.getOrDefault(history.setup.ledger().name(), Long.MAX_VALUE);
+        // No second is held for readings that it would refuse.
+        Set<Place> full = history.attempts.stream()
+                .filter(attempt -> attempt.verdict() == Verdict.OVER_RATE)
+                .map(attempt -> Place.of(history, attempt.reading(), attempt.slide()))
+                .collect(Collectors.toSet());
         refused.forEach((place, attempt) -> {
             long slide = place.slide();
             boolean original = history.layout.afterSlideOf(place.partition()) == null;
@@ -31,7 +38,8 @@ final class ThinSecondsAreHeld {
                     .filter(reading -> Place.of(history, reading, slide).equals(place));
             // `below` is a share of the whole stream, which one small partition may not reach.
             CHECK.require(
-                    !isThin(own, first, slide, original, outage)
+                    full.contains(place)
+                            || !isThin(own, first, slide, original, outage)
                             || !isThin(counted.stream(), first, slide, original, outage),
                     "%s is plainly short, and yet refused %s",
                     place,
