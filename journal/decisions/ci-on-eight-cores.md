@@ -45,3 +45,5 @@ That is a real loss: on eight cores, a change can land with a bug that only a la
 ## The answer
 
 At `8791ad1d`, on 32 cores of which the host stole 5 to 34%, the twelve large audits passed at their first try, in 20 minutes. So they did at `014b0c05`, with 2% stolen at most. The seeds of `simulated` were not among them. [The scripts of stalls](../measurements/the-writers-scripts-again.md) passed too, but for the one of a late batch.
+
+On eight idle cores the gate took 48 minutes at `014b0c05`, with the earlier releases already built. Every stage passed but one seed, [whose check was wrong](../bugs/a-thin-second-that-was-full.md). The 400 seeds cost 2,095 CPU-seconds, and `release` 1,609.
